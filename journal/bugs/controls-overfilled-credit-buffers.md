@@ -11,9 +11,6 @@ Of ten floods, with 2 to 31 senders and buffers of 64 KiB to 1 MiB, the worst vi
 
 **Cost.** With buffers of 32 KiB, a shift across a tapered tree takes 792 µs under `nscc`, and took 703.
 
-**The fix of `nscc` was taken back.** An independent test found that an incast over a link that fails then took 4,030 µs and not 140, for 9 seeds of 16. With a `target_delay` of 4 or 8 µs none did.
-Probably all the acknowledgements of a small window are lost, so that it waits for the timeout of 4 ms. That is worse than the slow victim, so its test is expected to fail again. Asking for an acknowledgement before that timeout is untried.
-
 ## `dcqcn` still leaves the link idle
 
 These were tried on the same ten floods. The figures are slowdowns.

@@ -21,7 +21,7 @@ All 134 figures of `scripts/compare-ethernet` are still within tolerance. `scrip
 
 **Cost.** A connection has 16 bytes more. Where links die, a new one follows four more paths.
 
-**Left open then.** The [first](controls-overfilled-credit-buffers.md) and the [last](spraying-into-a-dead-plane.md) have since been fixed, but for `nscc`.
+**Left open then.** The [first](controls-overfilled-credit-buffers.md) and the [last](spraying-into-a-dead-plane.md) have since been fixed.
 
 - Among credit routers with small buffers, `nscc` and `rccc` do not spare a flood's victim. A lower `target_delay` mends the first: with 64 KiB, the victim takes 203 µs at 2 µs. One scenario seemed too little to change a default by.
 - `dcqcn` leaves a flood's link idle for long among credit routers. The marking thresholds were suspected, but the same flood takes 3,444 µs on Ethernet, where the wire needs 2,386. Thresholds that filled the link

@@ -30,10 +30,13 @@ pub struct Blueprint {
     /// The round trip that a default queue on the endpoint's link is sized for, or the flow's own if that is longer. Near
     /// and far flows share queues, so a delay that they all aim for should follow from this.
     pub queue_delay: Time,
+    /// Among routers with credits: the time that the endpoint's link takes to send what one of its buffers holds. A longer
+    /// queue backs up into the links of other flows.
+    pub buffer_time: Option<Time>,
     /// Whether switches trim packets.
     pub trims: bool,
     /// `transport.window`, or one and a half times what an endpoint can send in the base round trip, and at least five
-    /// packets more than that.
+    /// packets more than that. Where load may send packets by way of waypoints, it goes by `queue_delay` instead.
     pub window: Bytes,
     /// The size on the wire of a full packet.
     pub packet: u32,

@@ -169,6 +169,8 @@ pub struct Flow {
     pub has_new_data: bool,
     /// How many flows wait for the sender's link, counting this one if it is its turn.
     pub waiting_flows: u32,
+    /// For how long a packet may go unanswered before it counts as lost.
+    pub timeout: Time,
 }
 
 /// What an acknowledgement says.

@@ -25,7 +25,8 @@ const REFERENCE_PICOSECONDS: f64 = 12e6;
 #[derive(Deserialize, JsonSchema)]
 pub struct NsccKeys {
     /// The queueing delay that it aims for. Default: the round trip that a default queue is sized for, or the path's own
-    /// if that is longer; with trimming, three quarters of that.
+    /// if that is longer; with trimming, three quarters of that. Among routers with credits it is at most the time of half a buffer,
+    /// down to a quarter of that round trip.
     target_delay: Option<Time>,
     /// The weight of a new delay in the average delay. Default: `0.0125`.
     delay_gain: Option<f64>,
@@ -106,6 +107,9 @@ impl Nscc {
         let share = |key, value: Option<f64>, default| KEYS.within(key, value.unwrap_or(default), 0.0..=1.0);
         let period = blueprint.queue_delay;
         let usual = if blueprint.trims { Time((period.0 * 3).div_ceil(4)) } else { period };
+        // Half a buffer is the middle of the range in which routers mark.
+        let fitting = blueprint.buffer_time.map(|Time(buffer)| Time((buffer / 2).max(period.0.div_ceil(4))));
+        let usual = usual.min(fitting.unwrap_or(usual));
         let target = given.target_delay.unwrap_or(usual.min(LONGEST_DELAY));
         let target = KEYS.period("target_delay", target)?.0 as f64;
         let scale = blueprint.bytes_per_picosecond() * period.0 as f64 / REFERENCE_BYTES;

@@ -52,6 +52,10 @@ pub struct Pace {
     next_cut: Time,
     /// When the next packet may go, if the window is below one.
     next_send: Time,
+    /// When the one packet that such a window has in flight left.
+    lone_packet: Option<Time>,
+    /// A packet that times out before then left before the last cut for a timeout.
+    next_timeout_cut: Time,
 }
 
 impl Swift {
@@ -91,7 +95,14 @@ impl Control for Swift {
     type State = Pace;
 
     fn start(&self, now: Time) -> Pace {
-        let mut pace = Pace { window: 1.0, round_trip: self.base_round_trip, next_cut: now, next_send: now };
+        let mut pace = Pace {
+            window: 1.0,
+            round_trip: self.base_round_trip,
+            next_cut: now,
+            next_send: now,
+            lone_packet: None,
+            next_timeout_cut: now,
+        };
         self.resize(&mut pace, f64::MAX, now);
         pace
     }
@@ -109,13 +120,18 @@ impl Control for Swift {
         (flow.in_flight == 0).then_some(pace.next_send)
     }
 
-    fn on_send(&self, _: &mut Pace, _: u32, _: &Flow) -> bool {
+    fn on_send(&self, pace: &mut Pace, _: u32, flow: &Flow) -> bool {
+        pace.lone_packet = Some(flow.now);
         true
     }
 
     fn on_ack(&self, pace: &mut Pace, ack: Ack, flow: &Flow) {
+        // An answer does not say which of several copies it is for, but it can only be for the one that is in flight.
+        let lone = pace.lone_packet.take_if(|_| flow.in_flight == 0).map(|sent| flow.now - sent);
         // The last round trip has had its cut, and may be of a queue that has long drained.
-        let Some(round_trip) = ack.round_trip else { return self.resize(pace, pace.window, flow.now) };
+        let Some(round_trip) = ack.round_trip.or(lone) else {
+            return self.resize(pace, pace.window, flow.now);
+        };
         pace.round_trip = round_trip;
         let scaling = (1.0 / pace.window.sqrt() - SCALING_BEGINS) / (SCALING_ENDS - SCALING_BEGINS);
         let target = self.least_target + self.flow_scaling * scaling.clamp(0.0, 1.0);
@@ -129,10 +145,16 @@ impl Control for Swift {
     }
 
     fn on_nack(&self, pace: &mut Pace, _: u32, _: Option<Time>, flow: &Flow) {
+        pace.lone_packet = None;
         self.cut(pace, self.max_cut, flow.now);
     }
 
     fn on_timeout(&self, pace: &mut Pace, _: u64, flow: &Flow) {
-        self.cut(pace, self.max_cut, flow.now);
+        pace.lone_packet = None;
+        // The packets that one outage has lost time out one by one.
+        if flow.now >= pace.next_timeout_cut {
+            pace.next_timeout_cut = flow.now + flow.timeout;
+            self.cut(pace, self.max_cut, flow.now);
+        }
     }
 }

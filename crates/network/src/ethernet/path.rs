@@ -21,7 +21,9 @@ const STANDARD_LATENCIES: [Time; 2] = [Time::from_ns(250), Time::from_ns(1000)];
 /// In a graph the shortest paths may have different links, so the slowest of so many is taken.
 const SAMPLES: u64 = 4;
 /// So many paths are tried for one that ends at a dead link. The rarer those are, the fewer connections look for one.
-const SEARCHED_FOR_DETOURS: u64 = 4096;
+const SEARCHED_FOR_DETOURS: u16 = 4096;
+/// So many are tried again later, besides the one that was found.
+const SEARCHED_AGAIN: u16 = 16;
 
 /// What a `link` carries in a `time`.
 pub fn bytes_in(time: Time, link: Bandwidth) -> u64 {
@@ -35,7 +37,42 @@ pub struct Way {
     /// Its own, or if it sprays, the first in which it met a detour.
     pub plane: u8,
     pub has_waypoints: bool,
-    pub has_detours: bool,
+    pub detour: Detour,
+}
+
+/// What a connection knows of detours that only some of its paths have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Portable)]
+pub enum Detour {
+    #[default]
+    None,
+    /// An answer has told of one, which is yet to be looked for.
+    Reported,
+    /// The path with this number had one when it last looked.
+    Found(u16),
+    /// It has looked in vain, and does not again while the links stay as they are.
+    NotFound,
+    /// The one that it had found is gone, but answers that took it may still come.
+    Ended,
+}
+
+impl Detour {
+    /// The numbers of the paths to try for it.
+    fn samples(self) -> impl Iterator<Item = u16> {
+        match self {
+            Self::Reported => (0..SEARCHED_FOR_DETOURS).chain(None),
+            Self::Found(sample) => (0..SEARCHED_AGAIN).chain(Some(sample)),
+            Self::None | Self::NotFound | Self::Ended => (0..0).chain(None),
+        }
+    }
+
+    fn after_search(self, found: Option<u16>) -> Self {
+        match (found, self) {
+            (Some(sample), _) => Self::Found(sample),
+            (None, Self::Reported) => Self::NotFound,
+            (None, Self::Found(_)) => Self::Ended,
+            (None, _) => Self::None,
+        }
+    }
 }
 
 /// What a connection knows of its path.
@@ -43,12 +80,13 @@ pub struct Path {
     pub round_trip: Time,
     /// That of a packet which the routing sends by way of a waypoint, if it ever does.
     pub by_waypoint: Time,
+    /// Whether load decides if the routing does so. Its sender hears of that only after such a round trip.
+    pub may_stray: bool,
     /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     /// The sum of its links' queue times.
     pub queues: Time,
-    /// Whether a detour that its way has met is still there.
-    pub has_detours: bool,
+    pub detour: Detour,
 }
 
 pub struct Paths {
@@ -97,6 +135,11 @@ impl Paths {
         self.given.or(self.always_has_waypoints.then_some(self.longest))
     }
 
+    /// Whether load decides if a packet goes by way of a waypoint.
+    pub fn may_stray(&self) -> bool {
+        self.has_waypoints && !self.always_has_waypoints
+    }
+
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
     /// length. A long-haul link's own may be longer.
     pub fn standard_round_trip(&self, link: LinkKind, parts: Parts) -> Time {
@@ -137,16 +180,27 @@ impl Paths {
         let shortest = (0..samples).map(|sample| follow(ends, sample, None)).max();
         let samples = if now.is_none() || routing.detours.are_none() { 0 } else { SAMPLES };
         let live = (0..samples).map(|sample| follow(ends, sample, now)).min();
-        let samples = if way.has_detours { SEARCHED_FOR_DETOURS } else { 0 };
-        let mut both_ways =
-            (0..samples).flat_map(|sample| [ends, [to, from]].map(|it| follow(it, sample, now)));
-        let met = both_ways.find(|&(_, is_detour)| is_detour);
+        let may_have_detours = || now.is_some_and(|now| routing.detours.is_any_dead(now));
+        let samples = (way.detour != Detour::Reported || may_have_detours()).then(|| way.detour.samples());
+        let met = samples.into_iter().flatten().find_map(|sample| {
+            let mut both_ways = [ends, [to, from]].into_iter().map(|it| follow(it, sample.into(), now));
+            Some((sample, both_ways.find(|&(_, is_detour)| is_detour)?))
+        });
+        let (found, met) = met.unzip();
         let ((cost, queues), _) = shortest.max(live).max(met).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (from.0 != to.0 || self.leaves_own_router);
         let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
         let round_trip = if self.always_has_waypoints { by_waypoint } else { self.given.unwrap_or(own) };
-        Path { round_trip, by_waypoint, on_wires: cost.on_wires, queues, has_detours: met.is_some() }
+        let may_stray = may_go_anywhere && self.may_stray();
+        Path {
+            round_trip,
+            by_waypoint,
+            may_stray,
+            on_wires: cost.on_wires,
+            queues,
+            detour: way.detour.after_search(found),
+        }
     }
 }
 

@@ -92,12 +92,68 @@ fn a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way() {
     assert!(usual < 1.15 * wide, "{usual} ps, and {wide} with a wide window");
 }
 
-/// Expected to fail: it took 235 us while every connection went by the longest path. The direct link alone needs 213.
+/// The direct link alone needs 213 us.
 #[test]
-#[should_panic(expected = "short transfers are slow")]
 fn short_transfers_that_take_waypoints_under_nscc_are_nearly_as_quick_as_their_direct_link() {
     let job = job_in_a_group("nscc", "128KiB");
     let times = (1..=4).map(|seed| job.with(&format!("seed = {seed}")).run().real("completion_time_ps"));
     let mean = times.sum::<f64>() / 4e6;
     assert!(mean < 1.2 * 213.0, "short transfers are slow: {mean} us");
+}
+
+#[test]
+fn a_first_transfer_that_takes_waypoints_does_not_wait_for_its_window() {
+    for control in ["nscc", "swift", "dctcp", "none"] {
+        let once = job_in_a_group(control, "128KiB").traffic(
+            "kind = 'allreduce', algorithm = 'recursive-doubling', size = '128KiB', endpoints.count = 8",
+        );
+        let [usual, wide] =
+            ["", "transport.window = '256KiB'"].map(|keys| once.with(keys).run().real("completion_time_ps"));
+        assert!(usual < 1.1 * wide, "{control}: {usual} ps, and {wide} with a wide window");
+    }
+}
+
+#[test]
+fn packets_that_were_lost_before_a_detour_do_not_wait_for_its_timeout() {
+    for control in ["rccc", "nscc", "none"] {
+        let incast = ring()
+            .with("topology.endpoints_per_router = 2\nlinks.latency.local = '2us'")
+            .with("hello = { every = '5us', dead_after = 2 }")
+            .with(&format!("transport.congestion_control = '{control}'"))
+            .with(&format!("traffic = [{}]", transfers(6, 8, "1MiB", "0us")))
+            .fault("kind = 'link-down', routers = [0, 7], at = '30us'");
+        // That is about the timeout of the longest of the short paths.
+        let [usual, given] = ["", "transport.retransmit_after = '120us'"]
+            .map(|keys| incast.with(keys).run().real("completion_time_ps"));
+        assert!(usual < 1.2 * given, "{control}: {usual} ps, and {given} with the short paths' timeout");
+    }
+}
+
+#[test]
+fn a_window_whose_acknowledgements_an_outage_loses_does_not_wait_for_a_timeout_among_credit_routers() {
+    let incast = Study::whole(
+        "topology = { kind = 'torus', dimensions = [4, 4], endpoints_per_router = 1 }
+         links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '500ns' } }
+         router = { delay = '100ns', buffer = '64KiB', virtual_channels = 4 }
+         transport = { kind = 'uet', congestion_control = { kind = 'nscc', target_delay = '1us' } }
+         hello = { every = '5us', dead_after = 2 }",
+    )
+    .with(&format!("traffic = [{}]", transfers(6, 11, "1MiB", "0us")))
+    .fault("kind = 'link-down', routers = [0, 4], at = '30us', repair_at = '300us'");
+    for seed in 1..=8 {
+        let run = incast.with(&format!("seed = {seed}")).run();
+        let time = run.real("completion_time_ps") / 1e6;
+        assert!(time < 400.0 && run.count("packets/retransmitted") == 0, "seed {seed} takes {time} us");
+    }
+}
+
+#[test]
+fn swift_is_back_at_its_rate_soon_after_an_outage() {
+    let stream = fabric("kind = 'clos', children = [8, 2], parents = [1, 8]")
+        .with("links.latency.global = '250ns'\nrouter.trimming = false\nhello.every = '1s'")
+        .with("transport = { congestion_control = 'swift', load_balancing = 'oblivious' }")
+        .traffic("kind = 'shift', by = 8, load = 0.3, messages = 300, size = '8KiB'");
+    let broken = stream.fault("kind = 'link-down', routers = [0, 2], at = '20us', repair_at = '50us'");
+    let [sound, time] = [stream, broken].map(|study| study.run().real("completion_time_ps"));
+    assert!(time < 1.5 * sound, "it takes {time} ps, and {sound} with no outage");
 }

@@ -133,9 +133,7 @@ fn lossless_flood(kind: &str, control: &str, buffer: &str) -> Outcome {
     under(&flood, kind, control).run()
 }
 
-/// Expected to fail: the default `target_delay` takes no notice of `router.buffer`.
 #[test]
-#[should_panic(expected = "it is too slow")]
 fn nscc_aims_for_a_queue_that_fits_a_credit_routers_buffer() {
     assert_within(
         microseconds(&lossless_flood("uet", "nscc", "64KiB"), 1) - 200.0,

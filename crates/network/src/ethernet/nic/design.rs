@@ -98,12 +98,24 @@ pub struct Profile {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct ProfileId(u32);
 
+/// What a profile depends on besides the round trip.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Sort {
+    /// Those of the NIC's link.
+    rate: Bandwidth,
+    standard: Time,
+    buffer: Option<Bytes>,
+    /// Whether packets [may stray](Path::may_stray). The window then covers the standard round trip at least, or else those on the
+    /// long way would fill it. The network's longest would make it depend on links that no packet takes.
+    may_stray: bool,
+}
+
 /// Profiles for consecutive [steps](step_of) of the round trip. Each step has one for each sort of NIC, so that the steps
 /// which a what-if's detours add move none of the others.
 struct Ladder {
     steps: [u32; 2],
     sorts: u32,
-    /// By kind of link: the sort of a NIC that has it.
+    /// By kind of link: the sort of a NIC that has it. If packets may stray, the next is for connections whose do.
     sort_of: Vec<u32>,
 }
 
@@ -140,14 +152,17 @@ impl NicDesign {
             .window
             .map(|window| KEYS.within("window", window, Bytes(1)..=LARGEST_WINDOW))
             .transpose()?;
-        let blueprint = |link: Bandwidth, round_trip: Time, queue_delay: Time| {
-            let held = bytes_in(round_trip, link * links_of_flow).min(LARGEST_WINDOW.0);
+        let blueprint = |Sort { rate: link, standard, buffer, may_stray }: Sort, round_trip: Time| {
+            let queue_delay = standard.max(round_trip);
+            let covered = if may_stray { queue_delay } else { round_trip };
+            let held = bytes_in(covered, link * links_of_flow).min(LARGEST_WINDOW.0);
             let window = (held * 3 / 2).max(held + SPARE_PACKETS * u64::from(packet));
             congestion::Blueprint {
                 protocol,
                 bandwidth: link * links_of_flow,
                 base_round_trip: round_trip,
-                queue_delay: queue_delay.max(round_trip),
+                queue_delay,
+                buffer_time: buffer.map(|bytes| link.time_for(bytes)),
                 trims,
                 window: given_window.unwrap_or(Bytes(window).min(LARGEST_WINDOW)).max(Bytes(packet.into())),
                 packet,
@@ -159,16 +174,21 @@ impl NicDesign {
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
-            let sort = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
+            let buffer = has_credits.then(|| Bytes(parts.links[link].most_held.into()));
+            let (rate, standard) = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
+            let sort = Sort { rate, standard, buffer, may_stray: false };
             let known = sorts.iter().position(|&other| other == sort);
             sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
-            sorts.extend(known.is_none().then_some(sort));
+            if known.is_none() {
+                sorts.push(sort);
+                sorts.extend(paths.may_stray().then_some(Sort { may_stray: true, ..sort }));
+            }
         }
         let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
         for step in least..=most {
             let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
-            for &(rate, queue_delay) in &sorts {
-                let blueprint = blueprint(rate, common.unwrap_or(time_of(step)), queue_delay);
+            for &sort in &sorts {
+                let blueprint = blueprint(sort, common.unwrap_or(time_of(step)));
                 let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
                 let span =
                     if keeps_within_window { blueprint.window } else { LARGEST_WINDOW }.0 as u32 / packet;
@@ -176,8 +196,9 @@ impl NicDesign {
             }
         }
         let longest = paths.longest;
-        let fastest = sorts.iter().max().map_or(Bandwidth(1), |&(rate, _)| rate);
-        let (fastest, needs) = (blueprint(fastest, longest, longest), profiles[0].control.needs());
+        let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None, may_stray: false };
+        let fastest = blueprint(sorts.iter().copied().fold(least, Ord::max), longest);
+        let needs = profiles[0].control.needs();
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
@@ -249,18 +270,27 @@ impl NicDesign {
     ) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let Path { round_trip, by_waypoint, on_wires, queues, has_detours } =
+        let Path { round_trip, by_waypoint, may_stray, on_wires, queues, detour } =
             self.paths.between(ends, now, way, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(by_waypoint * 2).saturating_add(queues);
         let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
         Terms {
             slowest_round_trip: by_waypoint,
-            way: Way { has_detours, ..way },
+            way: Way { detour, ..way },
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
-            profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
+            profile: self.profile_for(
+                parts.placement.attachment(at, 0, parts.topology).2,
+                round_trip,
+                may_stray,
+            ),
         }
+    }
+
+    /// Whether senders ask for a missing acknowledgement before their timeout. `uet` sends few, and among credit routers that is long.
+    pub fn reminds(&self) -> bool {
+        self.protocol == Protocol::Uet && self.is_selective && self.queue_times.is_none()
     }
 
     /// The timeout on the longest path.
@@ -280,9 +310,10 @@ impl NicDesign {
     }
 
     /// For a connection with this round trip, at the NIC that has this `link` into the first plane.
-    fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
+    fn profile_for(&self, link: LinkKind, round_trip: Time, may_stray: bool) -> ProfileId {
         let Ladder { steps: [least, most], sorts, ref sort_of } = self.ladder;
-        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort_of[link.index()])
+        let sort = sort_of[link.index()] + u32::from(may_stray);
+        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort)
     }
 
     #[inline(always)]

@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, mix};
 
+use super::entropy::plane_of;
 use crate::Network;
 use crate::event::Manifest;
+use crate::ids::EndpointId;
 
 /// One of the lasting connections from a source to a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
@@ -12,6 +14,22 @@ pub struct Lane {
     pub class: u8,
     /// Below `transport.connections`.
     pub number: u8,
+}
+
+impl Lane {
+    /// A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
+    #[inline]
+    pub fn first_entropy(self, [from, to]: [EndpointId; 2], network: &Network) -> u16 {
+        let pair = u64::from(from.0) << 32 | u64::from(to.0) << 8;
+        let offset =
+            (u32::from(self.number) << u16::BITS) / u32::from(network.nic().connections.unwrap_or(1));
+        (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
+    }
+
+    /// Its plane between these `ends`, if it does not spray.
+    pub fn plane(self, ends: [EndpointId; 2], network: &Network) -> usize {
+        plane_of(self.first_entropy(ends, network), network.planes().into())
+    }
 }
 
 /// Consecutive packets of a message, which go on one connection.

@@ -19,7 +19,7 @@ use warpsim_model::Time;
 use self::map::{DeadPorts, Map, Table};
 use self::search::Search;
 use crate::ids::{PortId, RouterId};
-use crate::link_layer::spans::coalesce;
+use crate::link_layer::spans::{coalesce, is_within};
 use crate::topology::{Topology, Trip};
 
 /// How many distances are cached before all are forgotten. That is about 64 MiB of them.
@@ -67,6 +67,18 @@ impl Detours {
     #[inline]
     pub fn next_change(&self, now: Time) -> Time {
         self.changes.get(self.changes.partition_point(|&change| change <= now)).copied().unwrap_or(Time::MAX)
+    }
+
+    /// When a link last died or came back, or zero.
+    pub fn last_change(&self, now: Time) -> Time {
+        self.changes[..self.changes.partition_point(|&change| change <= now)]
+            .last()
+            .copied()
+            .unwrap_or_default()
+    }
+
+    pub fn is_any_dead(&self, now: Time) -> bool {
+        self.dead.values().any(|spans| is_within(spans, now))
     }
 
     /// How many periods begin with the death or the return of a link.

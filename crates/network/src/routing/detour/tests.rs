@@ -138,7 +138,7 @@ fn routes_are_those_of_a_search_of_the_whole_network() {
 }
 
 /// A topology that counts how many ports are looked at.
-struct Metered<'a>(&'a dyn Topology, AtomicU64);
+struct Metered<'a>(&'a dyn Topology, &'a AtomicU64);
 
 impl Topology for Metered<'_> {
     fn shape(&self) -> &Shape {
@@ -175,7 +175,7 @@ fn a_detour_looks_at_a_small_part_of_a_large_network() {
     let mut random = Random::new(2, 0);
     for name in topologies {
         let topology = &*network(&name).topology;
-        let (metered, trips) = (Metered(topology, AtomicU64::new(0)), 20);
+        let (metered, trips) = (Metered(topology, &AtomicU64::new(0)), 20);
         for trip in 0..trips {
             let (origin, to) = (any_router(topology, &mut random), any_router(topology, &mut random));
             let (mut dead, always) = (Dead::new(), Time::ZERO..Time::MAX);
@@ -188,7 +188,31 @@ fn a_detour_looks_at_a_small_part_of_a_large_network() {
             let trip = Trip { at: origin, to, salt: random.below(u64::MAX) };
             assert_eq!(Detours::new(dead).next_hop(&metered, Time::ZERO, origin, trip).is_none(), is_down);
         }
-        let (each, all) = (metered.1.into_inner() / trips, 2 * topology.shape().links);
+        let (each, all) = (metered.1.load(Relaxed) / trips, 2 * topology.shape().links);
         assert!(each < all / 30, "{name}: a detour looked at {each} ports of {all}");
     }
+}
+
+/// In a whole run on a ring whose first link has this `outage`.
+fn ports_looked_at(outage: &str) -> u64 {
+    let scenario = format!(
+        "topology = {{ kind = 'torus', dimensions = [16], endpoints_per_router = 1 }}
+         links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '50ns', local = '500ns' }} }}
+         router = {{ kind = 'ethernet', delay = '300ns' }}
+         transport.kind = 'uet'
+         hello = {{ every = '5us', dead_after = 2 }}
+         faults = [{{ kind = 'link-down', routers = [0, 1], at = '20us', {outage} }}]
+         traffic = [{{ kind = 'uniform', messages = 60, size = '16KiB', load = 0.08 }}]"
+    );
+    let mut network = Network::build(toml::from_str(&scenario).unwrap(), &mut WiringFile).unwrap();
+    let looks = &*Box::leak(Box::default());
+    network.topology = Box::new(Metered(Box::leak(network.topology), looks));
+    crate::with_model!(network, |model| _ = warpsim_engine::sequential::simulate(model).unwrap());
+    looks.load(Relaxed)
+}
+
+#[test]
+fn connections_look_no_further_for_the_detours_of_a_flapping_link_than_of_a_dead_one() {
+    let [dead, flapping] = ["", "repair_at = '60us', every = '80us', times = 12"].map(ports_looked_at);
+    assert!(flapping < 2 * dead, "they look at {flapping} ports, and at {dead} if it stays down");
 }

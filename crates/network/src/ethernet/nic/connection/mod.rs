@@ -5,8 +5,9 @@ mod planes;
 mod timeouts;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, mix, prefetch};
+use warpsim_model::{Impossible, Portable, Random, Time, prefetch};
 
+use self::timeouts::FormerTimeout;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::{Entropies, plane_of};
@@ -20,7 +21,7 @@ use super::send_queue::SendQueue;
 use crate::Network;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
-use crate::ethernet::path::Way;
+use crate::ethernet::path::{Detour, Way};
 use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
 use crate::probe::readings::ConnectionReading;
@@ -42,6 +43,8 @@ pub struct Connection {
     /// The requests that have gone unanswered in a row, and its requests for grants since its last data packet.
     probes: u16,
     requests: u8,
+    /// Its [reminders](Self::remind) since its last answer.
+    reminders: u8,
     /// Unless it ends with its one message.
     pub lane: Option<Lane>,
     /// When it last sent or heard anything.
@@ -71,6 +74,7 @@ pub struct Connection {
     granted: u32,
     /// The sequence number of the packet with which it got busy. Grants name it by that.
     pub first: u32,
+    former_timeout: FormerTimeout,
 }
 
 /// What a connection has learnt of the network, and keeps while it is idle.
@@ -88,6 +92,8 @@ pub struct Congestion {
     /// That of its control.
     profile: ProfileId,
     way: Way,
+    /// While it is idle: whether it is kept only for what it knows of paths, so that its control is to start afresh.
+    knows_only_of_paths: bool,
 }
 
 impl Congestion {
@@ -104,6 +110,7 @@ impl Congestion {
             watch,
             profile,
             way,
+            knows_only_of_paths: false,
         }
     }
 
@@ -151,12 +158,7 @@ impl Connection {
     ) -> Self {
         let design = nic.design;
         let kept = part.lane.and_then(|lane| idle.take((destination, lane), nic.now));
-        // A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
-        let entropy_of = |Lane { number, .. }| {
-            let pair = u64::from(nic.me.0) << 32 | u64::from(destination.0) << 8;
-            let offset = (u32::from(number) << u16::BITS) / u32::from(design.connections.unwrap_or(1));
-            (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
-        };
+        let entropy_of = |lane: Lane| lane.first_entropy([nic.me, destination], network);
         let first_entropy = part.lane.map_or_else(|| random.bits() as u16, entropy_of);
         let planes = usize::from(network.planes());
         let plane = if design.is_sprayed() { 0 } else { plane_of(first_entropy, planes) as u8 };
@@ -165,6 +167,9 @@ impl Connection {
         let control = &*design.profile(terms.profile).control;
         let mut congestion = kept.unwrap_or_else(|| Congestion::new(&terms, nic, planes));
         congestion.adopt(&terms, nic);
+        if congestion.knows_only_of_paths {
+            congestion.control = control.start(nic.now);
+        }
         Self {
             destination,
             first: part.first,
@@ -178,11 +183,13 @@ impl Connection {
             probes: 0,
             last_active: nic.now,
             requests: 0,
+            reminders: 0,
             filled_window_at: Time::MAX,
             round_trip: Time::ZERO,
             telemetry: None,
             granted: 0,
             timeout: terms.timeout,
+            former_timeout: FormerTimeout::default(),
             on_wires: terms.on_wires,
             terms_taken: nic.now,
             profile_taken: nic.now,
@@ -207,13 +214,12 @@ impl Connection {
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
         let knows_of_load =
             nic.design.needs.grants.is_none() && (is_frozen || !self.control(nic).is_as_new(state));
-        let knows_of_paths = way.has_waypoints || way.has_detours || self.has_silent_planes();
+        let knows_of_paths =
+            way.has_waypoints || matches!(way.detour, Detour::Found(_)) || self.has_silent_planes();
         if let Some(lane) = self.lane
             && (knows_of_load || knows_of_paths)
         {
-            if !knows_of_load {
-                self.congestion.control = self.control(nic).start(nic.now);
-            }
+            self.congestion.knows_only_of_paths = !knows_of_load;
             idle.keep((self.destination, lane), self.congestion, nic.now);
         }
     }
@@ -253,7 +259,7 @@ impl Connection {
     fn view(&self, NicContext { now, waiting_flows, .. }: NicContext) -> congestion::Flow {
         let (in_flight, backlog) = (self.progress.in_flight(), self.queue.bytes - self.progress.sent_bytes);
         let has_new_data = self.progress.unsent < self.queue.packets;
-        congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
+        congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows, timeout: self.timeout }
     }
 
     /// Prefetches the records of the packets that it will next send and hear of, and its entropies in other planes.
@@ -489,7 +495,7 @@ impl Connection {
         if let Some(watch) = &mut self.congestion.watch {
             watch.hear(answer.input.index(), nic.now);
         }
-        (self.probes, self.last_active, self.has_news) = (0, nic.now, true);
+        (self.probes, self.reminders, self.last_active, self.has_news) = (0, 0, nic.now, true);
         nic.now
     }
 

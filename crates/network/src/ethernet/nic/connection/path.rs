@@ -7,6 +7,7 @@ use crate::Network;
 use crate::ethernet::frame::{Flag, Frame};
 use crate::ethernet::nic::design::Terms;
 use crate::ethernet::nic::feedback::Feedback;
+use crate::ethernet::path::Detour;
 use crate::packet::Leg;
 
 impl Congestion {
@@ -41,13 +42,13 @@ impl Connection {
         std::hint::cold_path();
         let mut way = self.congestion.way;
         way.has_waypoints |= by_waypoint || answer.has_waypoint();
-        if !way.has_detours && (by_detour || answer.leg() == Leg::Detour) {
-            (way.has_detours, way.plane) = (true, answer.input.0 as u8);
+        let is_news = way.detour == Detour::None
+            || way.detour == Detour::Ended && nic.now - self.terms_taken > self.timeout;
+        if is_news && (by_detour || answer.leg() == Leg::Detour) {
+            (way.detour, way.plane) = (Detour::Reported, answer.input.0 as u8);
         }
         if way != std::mem::replace(&mut self.congestion.way, way) {
             self.renew_terms(nic, network);
-            // If the detour has just ended, the other answers that took it need not look for it again.
-            self.congestion.way = way;
         }
     }
 
@@ -58,7 +59,8 @@ impl Connection {
             self.window = self.control(nic).window(&self.congestion.control);
             (self.profile_taken, self.has_news) = (now, true);
         }
-        (self.on_wires, self.terms_taken, self.timeout) = (terms.on_wires, now, terms.timeout);
+        self.change_timeout(&terms, network.routing.detours.last_change(now));
+        (self.on_wires, self.terms_taken) = (terms.on_wires, now);
         (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
     }
 

@@ -3,7 +3,7 @@
 use warpsim_model::Random;
 
 use super::{Connection, NicContext};
-use crate::ethernet::frame::{Flag, Frame};
+use crate::ethernet::frame::Frame;
 use crate::ethernet::nic::entropy::plane_of;
 use crate::ids::PortId;
 
@@ -34,12 +34,7 @@ impl Connection {
     /// A request for an acknowledgement, for each silent plane that is due one.
     pub fn probe_planes(&mut self, random: &mut Random, nic: NicContext) -> Vec<(Frame, PortId)> {
         let due = self.congestion.watch.as_mut().map(|watch| watch.take_due(nic.now, self.timeout));
-        let probe = |plane: usize| {
-            let mut probe = self.blank_request(plane, random, nic);
-            probe.set(Flag::AsksForAck, true);
-            probe.set_running_total(self.granted);
-            (probe, PortId(plane as u16))
-        };
+        let probe = |plane: usize| (self.request_for_ack(plane, random, nic), PortId(plane as u16));
         due.into_iter().flatten().map(probe).collect()
     }
 }

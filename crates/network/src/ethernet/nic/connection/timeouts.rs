@@ -1,10 +1,12 @@
 //! What a connection does about silence: when its timer is due, what is then sent again, and what it asks its receiver.
 
-use warpsim_model::{Impossible, Random, Time, ensure};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Impossible, Portable, Random, Time, ensure};
 
 use super::{Connection, NicContext, Recovery, WaitsFor};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
+use crate::ethernet::nic::design::Terms;
 use crate::ethernet::nic::entropy::Entropies;
 use crate::ethernet::nic::feedback::Progress;
 use crate::ethernet::nic::go_back_n::GoBackN;
@@ -15,6 +17,16 @@ use crate::scenario::keys::LONGEST_DELAY;
 const MODEST_REQUESTS: u8 = 3;
 /// From then on it doubles the time between its requests, so often at most.
 const MOST_BACK_OFF: u8 = 10;
+/// The least silence after which a connection sends a reminder, and how many times longer it must last for each further one.
+const FIRST_REMINDER: Time = Time::from_ns(100_000);
+const REMINDER_BACK_OFF: u64 = 4;
+
+/// The timeout of the packets that left before a connection's path got longer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+pub struct FormerTimeout {
+    until: Time,
+    length: Time,
+}
 
 /// How much a request for grants asks for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +57,26 @@ impl Connection {
         }
     }
 
+    /// Takes the timeout of new `terms`, for the packets that have left `since` the links changed. Earlier ones keep theirs, since
+    /// the dead link has probably lost them, but get the time to come back by an idle detour.
+    pub(super) fn change_timeout(&mut self, terms: &Terms, since: Time) {
+        if terms.timeout != self.timeout {
+            let by_detour = terms.slowest_round_trip + Time(terms.slowest_round_trip.0 / 4);
+            let length = self.timeout_of(since.saturating_sub(Time(1))).max(by_detour).min(terms.timeout);
+            (self.former_timeout, self.timeout) = (FormerTimeout { until: since, length }, terms.timeout);
+        }
+    }
+
+    fn timeout_of(&self, sent: Time) -> Time {
+        if sent < self.former_timeout.until { self.former_timeout.length } else { self.timeout }
+    }
+
+    /// The last time at which a packet can have left that is overdue `now`.
+    fn cutoff(&self, now: Time) -> Time {
+        let FormerTimeout { until, length } = self.former_timeout;
+        now.saturating_sub(length).min(until.saturating_sub(Time(1))).max(now.saturating_sub(self.timeout))
+    }
+
     /// When its timer is next to go off, if at all. That is within a timeout, since it may send in the meantime.
     pub fn next_check(&mut self, now: Time) -> Option<Time> {
         Some(next_check(self.deadline()?.min(now + self.timeout), self.last_active, now))
@@ -58,7 +90,7 @@ impl Connection {
             return None;
         }
         if let Some(since) = self.waiting_since() {
-            return Some(since + self.timeout);
+            return Some(since + self.timeout_of(since));
         }
         let back_off = self.requests.saturating_sub(MODEST_REQUESTS).min(MOST_BACK_OFF);
         let wait = self.timeout * if self.probes == 0 { 1 << back_off } else { 1 };
@@ -95,14 +127,13 @@ impl Connection {
         let NicContext { design, now, .. } = nic;
         self.routine_until = 0;
         if self.deadline().is_none_or(|deadline| deadline > now) {
-            return Ok(Expiry::Nothing);
+            return Ok(self.remind(plane, random, nic).map_or(Expiry::Nothing, Expiry::Request));
         }
         self.has_news = true;
+        let cutoff = self.cutoff(now);
         let overdue = match &mut self.recovery {
-            Recovery::Selective(board) => {
-                board.expire(now - self.timeout, &mut self.progress, &mut self.queue)
-            }
-            Recovery::GoBackN(state) => state.expire(now - self.timeout, &mut self.progress),
+            Recovery::Selective(board) => board.expire(cutoff, &mut self.progress, &mut self.queue),
+            Recovery::GoBackN(state) => state.expire(cutoff, &mut self.progress),
         };
         let view = self.view(nic);
         if overdue.bytes > 0 {
@@ -158,8 +189,27 @@ impl Connection {
         request
     }
 
+    /// Asks for an acknowledgement after a long silence, in case all those of its window were lost. A timeout would take far longer.
+    fn remind(&mut self, plane: usize, random: &mut Random, nic: NicContext) -> Option<Frame> {
+        let first = FIRST_REMINDER.max(self.round_trip * 2);
+        let patience = Time(first.0.saturating_mul(REMINDER_BACK_OFF.saturating_pow(self.reminders.into())));
+        let is_due = nic.design.reminds() && nic.now - self.last_active >= patience;
+        (is_due && self.waits_for == WaitsFor::Answer && self.waiting_since().is_some()).then(|| {
+            self.reminders += 1;
+            self.request_for_ack(plane, random, nic)
+        })
+    }
+
+    /// One that asks for no more grants than it has had.
+    pub(super) fn request_for_ack(&mut self, plane: usize, random: &mut Random, nic: NicContext) -> Frame {
+        let mut request = self.blank_request(plane, random, nic);
+        request.set(Flag::AsksForAck, true);
+        request.set_running_total(self.granted);
+        request
+    }
+
     /// One that asks for nothing yet.
-    pub(super) fn blank_request(&mut self, plane: usize, random: &mut Random, nic: NicContext) -> Frame {
+    fn blank_request(&mut self, plane: usize, random: &mut Random, nic: NicContext) -> Frame {
         let Progress { unacknowledged, next, unsent, .. } = self.progress;
         let about = self.queue.packet(next.min(unsent.saturating_sub(1)).max(unacknowledged));
         let mut request = self.frame(Kind::Request, about.sequence, plane, random, nic);
