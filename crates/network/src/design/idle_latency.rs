@@ -3,7 +3,9 @@
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::congestion::Protocol;
-use crate::ids::{EndpointId, EntryId};
+use crate::ethernet::nic::part::parts;
+use crate::event::Manifest;
+use crate::ids::EndpointId;
 use crate::link_layer::link::LinkKind;
 use crate::{Network, design::shortest_path};
 
@@ -17,40 +19,40 @@ pub struct Stage {
 }
 
 /// By one of the shortest paths, with no host costs, and with all links at their full rate.
-pub fn of(
-    ends @ [from, to]: [EndpointId; 2],
-    size: Bytes,
-    entry: EntryId,
-    network: &Network,
-) -> Option<Time> {
+pub fn of(ends @ [from, to]: [EndpointId; 2], manifest: Manifest, network: &Network) -> Option<Time> {
     if let Some((switch, peer)) = network.servers.scale_up.zip(network.servers.through_switch(from, to)) {
-        let onward = if peer == to { Time::ZERO } else { of([peer, to], size, entry, network)? };
-        return Some(switch.latency + switch.bandwidth.time_for(size) + onward);
+        let onward = if peer == to { Time::ZERO } else { of([peer, to], manifest, network)? };
+        return Some(switch.latency + switch.bandwidth.time_for(manifest.size) + onward);
     }
-    let (ahead, bytes) = last_packet(size, entry, network);
+    let (ahead, bytes) = last_packet(ends, manifest, network);
     let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
     let stages = path.into_iter().map(|link| Stage { link, rate: network.links.full_rate(link), ahead });
     Some(along(stages, bytes, network))
 }
 
 /// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.
-pub fn last_packet(size: Bytes, entry: EntryId, network: &Network) -> (u64, Bytes) {
+pub fn last_packet(ends: [EndpointId; 2], manifest: Manifest, network: &Network) -> (u64, Bytes) {
+    let (transport, size) = (&network.transport, manifest.size);
     let is_sprayed = match &network.nic {
-        Some(nic) => nic.is_sprayed(),
+        Some(nic) if !nic.is_sprayed() => return last_of_fullest_plane(ends, manifest, network),
+        Some(_) => true,
         None => !network.routing.keeps_flows_together(),
     };
-    let (transport, has_one) = (&network.transport, network.traffic[entry.index()].has_own_connections());
-    let (packets, connections) =
-        (transport.packets(size), network.nic.as_ref().and_then(|nic| nic.connections));
-    // Its parts take the planes in turn. The first plane has the most to carry, and the last packet if it has more than all others.
-    let parts =
-        if is_sprayed { packets } else { packets.min(connections.filter(|_| !has_one).unwrap_or(1).into()) };
-    let planes = parts.min(network.placement.planes.into());
-    let in_first = packets
-        .div_ceil(planes)
-        .max((u128::from(packets) * u128::from(parts.div_ceil(planes)) / u128::from(parts)) as u64);
+    // Its packets take the planes in turn. The first plane has the most to carry, and the last packet if it has more than all others.
+    let (packets, planes) = (transport.packets(size), if is_sprayed { network.planes().into() } else { 1 });
     let short_by = if (packets - 1) % planes == 0 { packets * u64::from(transport.mtu) - size.0 } else { 0 };
-    (in_first - 1, Bytes(u64::from(transport.largest_packet()) - short_by))
+    (packets.div_ceil(planes) - 1, Bytes(u64::from(transport.largest_packet()) - short_by))
+}
+
+/// The same for a message whose parts keep to the planes of their connections.
+fn last_of_fullest_plane(ends: [EndpointId; 2], manifest: Manifest, network: &Network) -> (u64, Bytes) {
+    let mut planes = vec![(0, 0); network.planes().into()];
+    for part in parts(manifest, network) {
+        let (packets, last_bytes) = &mut planes[part.lane.map_or(0, |lane| lane.plane(ends, network))];
+        (*packets, *last_bytes) = (*packets + u64::from(part.packets), part.last_bytes);
+    }
+    let (packets, last_bytes) = planes.into_iter().fold((1, 0), Ord::max);
+    (packets - 1, Bytes(last_bytes.into()))
 }
 
 /// From when a message begins to leave until a packet of it, of so many wire `bytes`, has all arrived.

@@ -321,7 +321,8 @@ impl<'a> Tracer<'a> {
 
     fn complete(&mut self, last: &Flight, destination: EndpointId, now: Time) {
         let Some(message) = self.open_at(last.packet.source).remove(&last.message) else { return };
-        let delay = (now - message.manifest.created).saturating_sub(self.time_alone(&message, &last.hops));
+        let alone = self.time_alone([last.packet.source, destination], &message, &last.hops);
+        let delay = (now - message.manifest.created).saturating_sub(alone);
         let OpenMessage { manifest, evidence, .. } = message;
         let (lost, root) = (evidence.lost, self.charge(evidence, delay, now, true));
         let rank = (Reverse(now - manifest.created), (last.packet.source, last.message));
@@ -335,9 +336,9 @@ impl<'a> Tracer<'a> {
 
     /// What a message would take in an idle network, if its last packet made these `hops`. That packet would wait only for
     /// the host, the window, and the others that took the same links. `links.slow` is left out, so that it can be blamed.
-    fn time_alone(&self, message: &OpenMessage, hops: &[Hop]) -> Time {
+    fn time_alone(&self, ends: [EndpointId; 2], message: &OpenMessage, hops: &[Hop]) -> Time {
         let (network, size) = (self.network, message.manifest.size);
-        let (ahead, bytes) = idle_latency::last_packet(size, message.manifest.entry, network);
+        let (ahead, bytes) = idle_latency::last_packet(ends, message.manifest, network);
         let stages = hops.iter().map(|hop| {
             let crossed = network.links.mixed.then(|| message.crossings.get(&hop.link).copied().unwrap_or(0));
             Stage {

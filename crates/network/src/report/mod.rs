@@ -297,6 +297,8 @@ pub struct Message {
     destination: EndpointId,
     entry: EntryId,
     tag: u32,
+    /// The sequence number of its first packet.
+    first: u32,
     size: Bytes,
     created: Time,
     /// [`Time::MAX`] for never.
@@ -305,7 +307,7 @@ pub struct Message {
 
 impl Message {
     pub fn new(sender: EndpointId, destination: EndpointId, manifest: Manifest, delivered: Time) -> Self {
-        let Manifest { size, created, entry, tag, .. } = manifest;
-        Self { source: manifest.source(sender), destination, entry, tag, size, created, delivered }
+        let Manifest { size, created, entry, tag, first, .. } = manifest;
+        Self { source: manifest.source(sender), destination, entry, tag, first, size, created, delivered }
     }
 }

@@ -3,6 +3,7 @@
 use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
+use crate::event::Manifest;
 use crate::ids::{EntryId, PortId, RouterId};
 use crate::layout::placement::Node;
 use crate::probe::occupancy::{Occupancy, Side};
@@ -30,10 +31,11 @@ pub fn record_message(
     output: &mut Output<impl Statistics>,
 ) {
     if network.recording.messages {
-        let &Message { source, destination, entry, tag, size, created, delivered } = message;
+        let &Message { source, destination, entry, tag, first, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
         let is_reduction = source == destination && network.forest.of_entry(entry.index()).next().is_some();
-        let idle = (!is_reduction).then(|| idle_latency::of([source, destination], size, entry, network));
+        let manifest = Manifest { first, size, created, entry, tag, origin: 0 };
+        let idle = (!is_reduction).then(|| idle_latency::of([source, destination], manifest, network));
         record_of(
             Some(entry),
             MESSAGES,

@@ -112,9 +112,7 @@ fn a_lone_message_whose_parts_differ_in_length_has_no_slowdown() {
     assert_near(latency as f64 / idle as f64, 1.0, 0.01);
 }
 
-// Expected to fail: the figure takes the short last packet to be in the fullest plane, but a hash decides that.
 #[test]
-#[should_panic(expected = "is not within")]
 fn a_lone_message_has_no_slowdown_whichever_plane_its_short_packet_takes() {
     let study =
         ethernet(&switch(2)).with("topology.planes = 3\ntransport = { kind = 'roce', connections = 4 }");

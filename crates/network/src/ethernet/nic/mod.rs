@@ -26,7 +26,7 @@ pub mod mismatches;
 pub mod over_credits;
 mod pacer;
 mod packet_set;
-mod part;
+pub mod part;
 mod plane_watch;
 mod ready;
 mod receiver;
