@@ -10,7 +10,7 @@ use super::longest_path;
 use super::parts::Parts;
 use super::path_cost::{Cost, Costs};
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Tier};
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{Forwarding, RouterKind, Scenario};
 use crate::topology::Trip;
@@ -78,7 +78,7 @@ impl Detour {
 /// What a connection knows of its path.
 pub struct Path {
     pub round_trip: Time,
-    /// That of a packet which the routing sends by way of a waypoint, if it ever does.
+    /// The network's longest, if the routing ever sends its packets by way of a waypoint.
     pub by_waypoint: Time,
     /// Whether load decides if the routing does so. Its sender hears of that only after such a round trip.
     pub may_stray: bool,
@@ -96,8 +96,8 @@ pub struct Paths {
     /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
     has_waypoints: bool,
     leaves_own_router: bool,
-    /// Whether they do so even in an idle network.
-    always_has_waypoints: bool,
+    /// If they do so even in an idle network: their longest round trip. A waypoint can double all of a path but the links of its ends.
+    always_by_waypoint: Option<Time>,
     /// The ends of the longest path, and its round trip.
     pub furthest: [EndpointId; 2],
     pub longest: Time,
@@ -111,12 +111,17 @@ impl Paths {
         let ((longest, furthest), given) = (longest_path::find(&costs, parts), given.transport.base_rtt);
         let longest = Keys("transport").period("base_rtt", given.unwrap_or(costs.round_trip(longest)))?;
         let has_waypoints = parts.routing.waypoints_from < u64::MAX;
+        let always_by_waypoint = (parts.routing.waypoints_from == 0).then(|| {
+            let end_links = parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint);
+            let end = end_links.map(|link| costs.of(link)).min().unwrap_or_default();
+            (longest + longest.saturating_sub(costs.round_trip(costs.join(end, end)))).min(LONGEST_DELAY)
+        });
         Ok(Self {
             costs,
             given,
             has_waypoints,
             leaves_own_router: has_credits,
-            always_has_waypoints: parts.routing.waypoints_from == 0,
+            always_by_waypoint,
             furthest,
             longest,
         })
@@ -127,17 +132,18 @@ impl Paths {
         let least = self.costs.round_trip(self.costs.least()).min(self.longest);
         let detour_links = if routing.detours.are_none() { 0 } else { topology.shape().routers };
         let detour = Time(self.costs.most().total.0.saturating_mul(detour_links.into()));
-        self.given.map_or([least, self.longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
+        let longest = self.always_by_waypoint.unwrap_or(self.longest);
+        self.given.map_or([least, longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
     }
 
     /// The round trip that many connections go by whatever their paths, if there is one.
     pub fn common_round_trip(&self) -> Option<Time> {
-        self.given.or(self.always_has_waypoints.then_some(self.longest))
+        self.given.or(self.always_by_waypoint)
     }
 
     /// Whether load decides if a packet goes by way of a waypoint.
     pub fn may_stray(&self) -> bool {
-        self.has_waypoints && !self.always_has_waypoints
+        self.has_waypoints && self.always_by_waypoint.is_none()
     }
 
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
@@ -191,7 +197,8 @@ impl Paths {
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (from.0 != to.0 || self.leaves_own_router);
         let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
-        let round_trip = if self.always_has_waypoints { by_waypoint } else { self.given.unwrap_or(own) };
+        let always = self.always_by_waypoint.filter(|_| may_go_anywhere);
+        let round_trip = self.given.unwrap_or(own.max(always.unwrap_or_default()));
         let may_stray = may_go_anywhere && self.may_stray();
         Path {
             round_trip,

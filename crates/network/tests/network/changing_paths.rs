@@ -157,3 +157,14 @@ fn swift_is_back_at_its_rate_soon_after_an_outage() {
     let [sound, time] = [stream, broken].map(|study| study.run().real("completion_time_ps"));
     assert!(time < 1.5 * sound, "it takes {time} ps, and {sound} with no outage");
 }
+
+#[test]
+fn a_lone_flow_fills_its_link_though_all_its_packets_take_waypoints() {
+    let valiant = fabric("kind = 'dragonfly', groups = 9, routers_per_group = 4, endpoints_per_router = 2")
+        .with(
+            "topology.global_links_per_router = 2\nrouting.kind = 'valiant'\nlinks.latency.local = '100ns'",
+        );
+    for control in ["swift", "dctcp", "rccc", "none"] {
+        assert_fills_its_path(&valiant.with(&format!("transport.congestion_control = '{control}'")), 20, "");
+    }
+}

@@ -436,3 +436,21 @@ fn recording_buffers_changes_no_latency_where_links_and_switches_take_no_time() 
         ["", "output.records = ['buffers']"].map(|keys| mesh.with(keys).run().real("packet_latency_ps/max"));
     assert_eq!(recorded, plain);
 }
+
+#[test]
+fn a_lone_flow_of_small_packets_fills_a_short_path() {
+    let pair = study(
+        "topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }
+         links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', local = '100ns' } }
+         router = { delay = '100ns', buffer = '256KiB' }",
+    )
+    .flow(0, 1, &at_once(1, "2MiB"));
+    for mtu in [512, 1500, 4000] {
+        let wire = f64::from(2 << 20) * f64::from(mtu + 64) / f64::from(mtu) * 8.0 / 1e5;
+        for control in ["nscc", "rccc", "swift", "dctcp", "none"] {
+            let run = under(&pair, "uet", control).with(&format!("transport.mtu = '{mtu}B'")).run();
+            let time = microseconds(&run, 0);
+            assert!(time < 1.05 * wire, "{control} takes {time} us for {wire}, in packets of {mtu} bytes");
+        }
+    }
+}

@@ -22,6 +22,8 @@ const KEYS: Keys = Keys("transport");
 const LARGEST_WINDOW: Bytes = Bytes(1 << 29);
 /// A default window has room for so many packets besides a round trip's, since they are acknowledged in batches.
 const SPARE_PACKETS: u64 = 5;
+/// Under `uet` it has room for one more than these bytes too, which a default acknowledgement or grant covers whatever the `mtu`.
+const BATCH: Bytes = Bytes(16 << 10);
 /// All that a frame can have.
 const ENTROPIES: u64 = 1 << 16;
 const MOST_CONNECTIONS: u64 = 256;
@@ -152,11 +154,13 @@ impl NicDesign {
             .window
             .map(|window| KEYS.within("window", window, Bytes(1)..=LARGEST_WINDOW))
             .transpose()?;
+        let batch = if protocol == Protocol::Uet { BATCH.0.div_ceil(packet.into()) } else { 1 };
+        let spare = SPARE_PACKETS.max(batch + 1) * u64::from(packet);
         let blueprint = |Sort { rate: link, standard, buffer, may_stray }: Sort, round_trip: Time| {
             let queue_delay = standard.max(round_trip);
             let covered = if may_stray { queue_delay } else { round_trip };
             let held = bytes_in(covered, link * links_of_flow).min(LARGEST_WINDOW.0);
-            let window = (held * 3 / 2).max(held + SPARE_PACKETS * u64::from(packet));
+            let window = (held * 3 / 2).max(held + spare);
             congestion::Blueprint {
                 protocol,
                 bandwidth: link * links_of_flow,
@@ -197,7 +201,10 @@ impl NicDesign {
         }
         let longest = paths.longest;
         let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None, may_stray: false };
-        let fastest = blueprint(sorts.iter().copied().fold(least, Ord::max), longest);
+        let fastest = blueprint(
+            sorts.iter().copied().fold(least, Ord::max),
+            paths.common_round_trip().unwrap_or(longest),
+        );
         let needs = profiles[0].control.needs();
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
@@ -274,9 +281,10 @@ impl NicDesign {
             self.paths.between(ends, now, way, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(by_waypoint * 2).saturating_add(queues);
-        let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
+        let slowest_round_trip = by_waypoint.max(round_trip);
+        let round_trip = if way.has_waypoints { slowest_round_trip } else { round_trip };
         Terms {
-            slowest_round_trip: by_waypoint,
+            slowest_round_trip,
             way: Way { detour, ..way },
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
