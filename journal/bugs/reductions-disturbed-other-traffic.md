@@ -9,4 +9,4 @@
 
 **Cost.** A reduction beside small packets is slower, by what they now get.
 
-**Still open.** Across several wormhole routers small messages take 34 µs, where whole packets take 1.8. They took 127. See `small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction`.
+Wormhole routers needed [a fix of their own](reductions-held-up-flits.md).

@@ -11,7 +11,7 @@ use crate::event::Event;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
 use crate::layout::placement::Node;
-use crate::link_layer::link_end::{Booking, Loan};
+use crate::link_layer::link_end::{Booking, Loan, Stretch};
 use crate::link_layer::port::Port;
 use crate::packet::Packet;
 use crate::probe::readings::{ConnectionReading, OutputReading};
@@ -143,12 +143,14 @@ impl AnyDevice for Device {
         }
     }
 
-    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+    fn lend_link(&mut self, port: PortId, stretch: Stretch, network: &Network, cx: &mut Context) -> Loan<'_> {
         match self {
-            Self::Router(router) => router.ports.lend(port, bytes, network, cx),
-            Self::Endpoint(Endpoint { nic, .. }) => nic.port.lend(bytes, &mut nic.counters.port, network, cx),
-            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, bytes, network, cx),
-            Self::Connected(endpoint) => endpoint.lend(port, bytes, network, cx),
+            Self::Router(router) => router.ports.lend(port, stretch, network, cx),
+            Self::Endpoint(Endpoint { nic, .. }) => {
+                nic.port.lend(stretch, &mut nic.counters.port, network, cx)
+            }
+            Self::MultiQueue(endpoint) => endpoint.nic.ports_mut().lend(port, stretch, network, cx),
+            Self::Connected(endpoint) => endpoint.lend(port, stretch, network, cx),
         }
     }
 

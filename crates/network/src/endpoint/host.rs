@@ -225,9 +225,10 @@ impl HostState {
 
     /// The messages of the ranks at the endpoint `me` that still wait for a reduction, each with its unanswered packets.
     pub fn unreduced(&self, me: EndpointId, network: &Network) -> impl Iterator<Item = (Message, u64)> {
-        let members = self.chassis.iter().flat_map(|it| &it.aggregator).flat_map(|it| it.members());
-        members.map(move |member| {
-            (Message::new(me, me, member.manifest(network), Time::MAX), member.unanswered())
+        self.chassis.iter().flat_map(|it| &it.aggregator).flat_map(move |aggregator| {
+            aggregator.members().iter().map(move |member| {
+                (Message::new(me, me, member.manifest(network), Time::MAX), aggregator.unanswered(member))
+            })
         })
     }
 

@@ -15,7 +15,7 @@ use crate::endpoint::HostState;
 use crate::fabric::AnyDevice;
 use crate::ids::{EndpointId, PortId};
 use crate::layout::placement::Node;
-use crate::link_layer::link_end::{Booking, Loan};
+use crate::link_layer::link_end::{Booking, Loan, Stretch};
 use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::reduction::Aggregator;
 use crate::{EthernetModel, Network};
@@ -85,8 +85,8 @@ impl AnyDevice for Device {
         }
     }
 
-    fn lend_link(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
-        self.caught_up(port, network, cx).lend(bytes, network, cx)
+    fn lend_link(&mut self, port: PortId, stretch: Stretch, network: &Network, cx: &mut Context) -> Loan<'_> {
+        self.caught_up(port, network, cx).lend(stretch.bytes, network, cx)
     }
 
     fn link_free_at(&mut self, port: PortId, network: &Network, cx: &mut Context) -> Time {

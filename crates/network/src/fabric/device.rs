@@ -11,7 +11,7 @@ use crate::endpoint::HostState;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::layout::placement::Node;
-use crate::link_layer::link_end::{Booking, Loan};
+use crate::link_layer::link_end::{Booking, Loan, Stretch};
 use crate::probe::readings::{ConnectionReading, OutputReading};
 use crate::reduction::Aggregator;
 use crate::state::AnyState;
@@ -51,11 +51,11 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
 
     fn aggregator(&mut self) -> &mut Option<Box<Aggregator>>;
 
-    /// Books the next free stretch of a port's link, for so many bytes of a reduction.
+    /// Books the next free `stretch` of a port's link, for a reduction.
     fn lend_link(
         &mut self,
         port: PortId,
-        bytes: u32,
+        stretch: Stretch,
         network: &Network,
         cx: &mut Context<Self::Model>,
     ) -> Loan<'_>;

@@ -62,7 +62,15 @@ pub struct Booking {
     pub until: Time,
 }
 
-/// The last stretch of a link that is booked, for a packet of a [reduction](crate::reduction).
+/// What a [reduction](crate::reduction) sends in one turn: a packet, or a flit of one.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    pub bytes: u32,
+    /// The size of the packet that it completes, if it does. The link may then lose that.
+    pub completes: Option<u32>,
+}
+
+/// The last stretch of a link that is booked, for a [reduction](crate::reduction).
 pub struct Loan<'a> {
     pub end: &'a LinkEnd,
     pub start: Time,

@@ -15,7 +15,7 @@ use crate::ids::{Channel, PortId};
 use crate::link_layer::errors;
 use crate::link_layer::link::{self, LinkKind, Rate, Tier};
 pub use crate::link_layer::link_end::Far;
-use crate::link_layer::link_end::{LinkEnd, Loan, extends_link_end};
+use crate::link_layer::link_end::{LinkEnd, Loan, Stretch, extends_link_end};
 use crate::link_layer::loss::drop_packet;
 use crate::link_layer::meter::Meter;
 use crate::packet::{Header, Packet};
@@ -142,7 +142,7 @@ impl Port {
     /// Books the next free stretch of the link for so many bytes that need no credit.
     pub fn lend(
         &mut self,
-        bytes: u32,
+        Stretch { bytes, completes }: Stretch,
         counters: &mut PortCounters,
         network: &Network,
         cx: &mut Context,
@@ -151,7 +151,9 @@ impl Port {
         self.free_at = start + network.links[self.link].time_for(bytes);
         self.bytes_sent += u64::from(bytes);
         self.update_counters(counters, [cx.now(), was_free_at], bytes, network);
-        let gets_across = !self.fragile || self.cross((start, bytes), counters, network, cx).is_some();
+        let at_risk = completes.filter(|_| self.fragile);
+        let gets_across =
+            at_risk.is_none_or(|whole| self.cross((start, whole), counters, network, cx).is_some());
         Loan { end: self, start, gets_across }
     }
 

@@ -64,6 +64,11 @@ impl Aggregator {
         Ok(())
     }
 
+    /// The packets of one of its members that the switches hold, or have lost.
+    pub fn unanswered(&self, member: &Member) -> u64 {
+        member.unanswered(&self.lanes)
+    }
+
     /// The ranks that still wait for a result.
     pub fn members(&self) -> &[Member] {
         if let Role::Endpoint(members) = &self.role { members } else { &[] }

@@ -7,7 +7,7 @@ use super::lanes::{Lender, Outlet};
 use super::signal::Signal;
 use crate::fabric::AnyDevice;
 use crate::ids::PortId;
-use crate::link_layer::link_end::Loan;
+use crate::link_layer::link_end::{Loan, Stretch};
 use crate::{AnyNetwork, Context, Network};
 
 #[inline(never)]
@@ -30,8 +30,8 @@ pub fn handle<M: AnyNetwork>(
 impl<M: AnyNetwork, D: AnyDevice<Model = M>> Lender for D {
     type Model = M;
 
-    fn lend(&mut self, port: PortId, bytes: u32, network: &Network, cx: &mut Context<M>) -> Loan<'_> {
-        self.lend_link(port, bytes, network, cx)
+    fn lend(&mut self, port: PortId, stretch: Stretch, network: &Network, cx: &mut Context<M>) -> Loan<'_> {
+        self.lend_link(port, stretch, network, cx)
     }
 
     fn free_at(&mut self, port: PortId, network: &Network, cx: &mut Context<M>) -> Time {

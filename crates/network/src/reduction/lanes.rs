@@ -2,6 +2,7 @@
 //!
 //! They have buffers of their own, so they need no credit and no pause holds them. A busy link gives them every other turn.
 //! The turn in between is one packet, or as many small ones as take as long as theirs did.
+//! Under wormhole switching their turn is a flit, for as long as other traffic uses the link too.
 
 use std::collections::VecDeque;
 
@@ -13,7 +14,8 @@ use crate::containers::capacity::ReleaseSpare;
 use crate::containers::portable_map::PortableMap;
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::link_layer::link_end::{Far, Loan};
+use crate::layout::placement::Node;
+use crate::link_layer::link_end::{Far, Loan, Stretch};
 use crate::report::Observation;
 use crate::{AnyNetwork, Context, Network};
 
@@ -24,7 +26,7 @@ pub trait Lender {
     fn lend(
         &mut self,
         port: PortId,
-        bytes: u32,
+        stretch: Stretch,
         network: &Network,
         cx: &mut Context<Self::Model>,
     ) -> Loan<'_>;
@@ -47,6 +49,10 @@ struct Lane {
     next_turn: Time,
     /// From the end of its last packet, other traffic may keep the link for as long as that one took.
     others_turn: [Time; 2],
+    /// The bytes of its first packet that have left as flits.
+    sent: u32,
+    /// Whether other traffic has used the link since its latest packet began.
+    is_shared: bool,
     /// While any wait, a [`Signal::Turn`] is on its way.
     waiting: VecDeque<Piece>,
 }
@@ -64,6 +70,11 @@ impl Lanes {
         self.0.entry(port, Lane::default).serve(outlet);
     }
 
+    /// The packets that have yet to leave for the first time.
+    pub fn unsent(&self) -> impl Iterator<Item = &Piece> {
+        self.0.iter().flat_map(|(_, lane)| &lane.waiting).filter(|piece| piece.retries == 0)
+    }
+
     /// When a port's next turn is, unless a packet of some sort waits for it already.
     pub fn next_turn_unless(&self, port: PortId, is_of_sort: impl Fn(&Piece) -> bool) -> Option<Time> {
         let Some(lane) = self.0.get(port) else { return Some(Time::ZERO) };
@@ -77,28 +88,55 @@ impl Lane {
         let [from, until] = self.others_turn;
         if let Some(next) = self.waiting.front().filter(|_| self.next_turn <= now && from < now) {
             let free_at = outlet.device.free_at(next.port, outlet.network, outlet.cx);
+            self.is_shared |= free_at > from;
             if (now..until).contains(&free_at) {
                 self.next_turn = free_at + Time(1);
             }
         }
-        if let Some(piece) = self.waiting.pop_front_if(|_| self.next_turn <= now) {
-            (self.next_turn, self.others_turn) = outlet.transmit(piece);
+        if let Some(&piece) = self.waiting.front().filter(|_| self.next_turn <= now) {
+            let stretch = self.take_stretch(piece, outlet.network);
+            (self.next_turn, self.others_turn) = outlet.transmit(piece, stretch, until);
         }
         match self.waiting.front() {
             Some(next) => outlet.cx.schedule(self.next_turn - now, Event::Reduction(Signal::Turn(next.port))),
             None => self.waiting.release_spare(),
         }
     }
+
+    /// Takes what goes in this turn of its first `piece`. A whole packet would hold up every FIFO whose head wants the link.
+    fn take_stretch(&mut self, piece: Piece, network: &Network) -> Stretch {
+        let whole = network.transport.wire_bytes(piece.payload);
+        let is_in_flits = self.sent > 0 || std::mem::take(&mut self.is_shared) && network.router.is_wormhole;
+        let bytes = if is_in_flits { network.router.credit_unit.min(whole - self.sent) } else { whole };
+        self.sent += bytes;
+        let completes = (self.sent == whole).then_some(whole);
+        if completes.is_some() {
+            self.waiting.pop_front();
+            self.sent = 0;
+        }
+        Stretch { bytes, completes }
+    }
 }
 
 impl<D: Lender> Outlet<'_, '_, D> {
-    /// Gives a packet the next free stretch of its link, and returns the lane's next turn and that of others.
-    fn transmit(&mut self, piece: Piece) -> (Time, [Time; 2]) {
+    /// Gives a packet the next free `stretch` of its link, and returns the lane's next turn and that of others. Their
+    /// last would have lasted `until` then.
+    fn transmit(&mut self, piece: Piece, stretch: Stretch, until: Time) -> (Time, [Time; 2]) {
         let Self { device, network, cx } = self;
-        let (transport, bytes) = (&network.transport, network.transport.wire_bytes(piece.payload));
-        let Loan { end, start, gets_across } = device.lend(piece.port, bytes, network, cx);
-        let link = &network.links[end.link];
+        let Loan { end, start, gets_across } = device.lend(piece.port, stretch, network, cx);
+        let (transport, link) = (&network.transport, &network.links[end.link]);
         let (wait, length) = (start - cx.now(), end.free_at - start);
+        // The last picosecond lets any other packet that waits for the link go first.
+        let next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
+        // A FIFO can't use each turn between two flits, so what is left of those adds up, to a packet's time at most.
+        let rest = link.time_for(transport.wire_bytes(piece.payload) - stretch.bytes);
+        let turns = (next_turn, [end.free_at, end.free_at + length + until.saturating_sub(start).min(rest)]);
+        if stretch.completes.is_none() {
+            return turns;
+        }
+        if piece.retries == 0 && matches!(network.placement.node(cx.me()), Node::Endpoint(_)) {
+            cx.observe(Observation::Sent { time: cx.now(), retry: false });
+        }
         if gets_across {
             let delay = if end.far == Far::Router { link.delay } else { Time::ZERO };
             let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });
@@ -113,8 +151,6 @@ impl<D: Lender> Outlet<'_, '_, D> {
         } else {
             cx.observe(Observation::ReductionLoss { is_final: true });
         }
-        // The last picosecond lets any other packet that waits for the link go first.
-        let next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
-        (next_turn, [end.free_at, end.free_at + length])
+        turns
     }
 }

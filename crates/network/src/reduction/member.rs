@@ -50,7 +50,6 @@ impl Member {
                 Piece { tree, tag, index, rank, whole: whole as u32, payload, wanted, retries: 0, port },
                 outlet,
             );
-            outlet.cx.observe(Observation::Sent { time, retry: false });
             self.unanswered.entry(index, || time);
             self.next_index += 1;
         }
@@ -86,8 +85,8 @@ impl Member {
     }
 
     /// The packets that the switches hold, or have lost.
-    pub fn unanswered(&self) -> u64 {
-        self.unanswered.len() as u64
+    pub(super) fn unanswered(&self, lanes: &Lanes) -> u64 {
+        (self.unanswered.len() - lanes.unsent().filter(|piece| self.owns(piece)).count()) as u64
     }
 
     fn has_sent_all(&self, network: &Network) -> bool {

@@ -12,7 +12,7 @@ use crate::credits::signal::Signal;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link_layer::link_end::LinkEnd;
-use crate::link_layer::link_end::Loan;
+use crate::link_layer::link_end::{Loan, Stretch};
 use crate::link_layer::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::packet::Packet;
 use crate::probe::occupancy::{Lane, Occupancy};
@@ -114,8 +114,14 @@ impl Ports {
     }
 
     /// [Lends](Port::lend) an output's link, which puts off the wake-up of its egress queues.
-    pub fn lend(&mut self, output: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
-        let loan = self.all[output.index()].lend(bytes, &mut self.counters[output.index()], network, cx);
+    pub fn lend(
+        &mut self,
+        output: PortId,
+        stretch: Stretch,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Loan<'_> {
+        let loan = self.all[output.index()].lend(stretch, &mut self.counters[output.index()], network, cx);
         if self.egress.as_ref().is_some_and(|egress| egress.backlog(output) > Time::ZERO) {
             cx.schedule(loan.end.free_at - cx.now(), Event::Wake(output));
         }

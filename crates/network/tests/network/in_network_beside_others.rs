@@ -103,15 +103,30 @@ fn a_late_reduction_changes_no_earlier_message_on_lossy_links() {
     assert!(with.starts_with(&without));
 }
 
-/// Expected to fail: the others' turn ends when the link idles, as it does whenever the head of a FIFO wants another output.
+/// At the higher load, the messages and their acknowledgements fill a leaf's input. That can make up for a wait only with a speedup.
 #[test]
-#[should_panic(expected = "flits are starved")]
 fn small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction() {
-    let small = "{ kind = 'shift', by = 2, size = '14B', duration = '100us', load = 0.3 }";
-    let tree = Study::new("topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }")
-        .with(WHOLE_RUN)
-        .with(&format!("router.reduction = true\ntraffic = [{small}, {{ {SUM} }}]"));
-    let [whole, flits] = ["", "router.flit = '64B'"]
-        .map(|keys| tree.with(keys).run().real("traffic/0/message_latency_ps/mean"));
-    assert!(flits < 3.0 * whole, "flits are starved: {flits} ps, and else {whole}");
+    for (load, speedup) in [(0.2, ""), (0.3, "router.speedup = 2")] {
+        let small = format!("{{ kind = 'shift', by = 2, size = '14B', duration = '100us', load = {load} }}");
+        let tree = Study::new("topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }")
+            .with(WHOLE_RUN)
+            .with(&format!("router.reduction = true\ntraffic = [{small}, {{ {SUM} }}]"));
+        let runs = [tree.run(), tree.with("router.flit = '64B'").with(speedup).run()];
+        for figure in ["traffic/0/message_latency_ps/mean", "traffic/1/completion_time_ps"] {
+            let [whole, flits] = runs.each_ref().map(|run| run.real(figure));
+            assert!(flits < 1.1 * whole, "{figure} is {flits} with flits, and else {whole}");
+        }
+    }
+}
+
+#[test]
+fn a_reduction_that_shares_lossy_links_flit_by_flit_loses_whole_packets() {
+    let small = "{ kind = 'shift', by = 1, size = '14B', duration = '30us', load = 0.1 }";
+    let sum = SUM.replace("1200kB", "240kB");
+    let run = switch(4)
+        .with("router = { reduction = true, flit = '64B' }\nlinks.loss = 0.02\ntransport.retransmit_after = '1us'")
+        .with(&format!("traffic = [{{ {sum} }}, {small}]"))
+        .check();
+    // Its 200 packets have four fifths of each link. With a draw for each flit, a third of them would be lost.
+    assert_near(run.real("traffic/0/completion_time_ps"), 270.0 * PACKET_PS as f64, 0.15);
 }

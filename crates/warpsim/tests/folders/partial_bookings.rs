@@ -44,9 +44,7 @@ fn drops_by_interval(desk: &Desk) -> Vec<[f64; 2]> {
     series.numbers(["time_ps", "packets_dropped"]).unwrap()
 }
 
-// Expected to fail: a rank counts its next packet of a reduction as sent while that waits for its turn.
 #[test]
-#[should_panic(expected = "only the first packets have left")]
 fn a_reductions_packet_is_not_sent_before_its_turn() {
     let desk = Desk::new();
     desk.run(

@@ -18,7 +18,7 @@ use crate::ethernet::frame::Frame;
 use crate::ethernet::transport_header::{Departure, TransportHeader};
 use crate::event::Event;
 use crate::ids::{EndpointId, PortId};
-use crate::link_layer::link_end::Loan;
+use crate::link_layer::link_end::{Loan, Stretch};
 use crate::router::Ports;
 use crate::{Context, Network};
 
@@ -65,9 +65,9 @@ impl ConnectedEndpoint {
         Ok(())
     }
 
-    pub fn lend(&mut self, plane: PortId, bytes: u32, network: &Network, cx: &mut Context) -> Loan<'_> {
+    pub fn lend(&mut self, plane: PortId, stretch: Stretch, network: &Network, cx: &mut Context) -> Loan<'_> {
         let sender = &mut self.endpoint.sender;
-        let loan = sender.link.uplinks.ports.lend(plane, bytes, network, cx);
+        let loan = sender.link.uplinks.ports.lend(plane, stretch, network, cx);
         sender.ports[plane.index()].free_at = loan.end.free_at;
         loan
     }
