@@ -11,6 +11,18 @@ Of ten floods, with 2 to 31 senders and buffers of 64 KiB to 1 MiB, the worst vi
 
 **Cost.** With buffers of 32 KiB, a shift across a tapered tree takes 792 µs under `nscc`, and took 703.
 
+## The lower target stalled incasts at an outage
+
+An independent test found that an incast over a link that fails then took 4,030 µs and not 140, for 9 seeds of 16, so the fix of `nscc` was taken back for a while.
+The dead link lost all the acknowledgements of a small window, and the sender waited for its timeout of 4 ms.
+
+**Fix.** Among credit routers, a `uet` connection that has heard nothing for 100 µs asks for an acknowledgement, and again whenever its silence is four times as long. The 16 seeds take 146 to 226 µs.
+With only those requests left out, nine stall again. Lost data still waits for the timeout.
+
+**Test.** `a_window_whose_acknowledgements_an_outage_loses_does_not_wait_for_a_timeout_among_credit_routers`.
+
+**Cost.** Up to three bare headers and their answers, for a connection that waits out a whole timeout.
+
 ## `dcqcn` still leaves the link idle
 
 These were tried on the same ten floods. The figures are slowdowns.
@@ -27,3 +39,22 @@ These were tried on the same ten floods. The figures are slowdowns.
 
 So the thresholds are not the cause. Senders start at full rate with no window, are halved every 4 µs while that backlog drains, and then wait for their clock. They do so on Ethernet too, where the model agrees with conweave-ns3.
 Whatever filled the link cost some victim more, and other constants than Ethernet's would spoil a comparison of the two fabrics. Nothing was changed, and `dcqcn_keeps_a_floods_link_busy_among_credit_routers` is still expected to fail.
+
+### A second attempt, with other rules
+
+Three rules against marks that come from an old backlog were built, and run alone and together. A cell has the slowdowns of the flood and of its victim, with buffers of 128 KiB.
+
+| rule | 2 senders | 7 | 15 | 31 |
+| --- | --- | --- | --- | --- |
+| none | 1.81, 1.0 | 1.67, 1.0 | 1.46, 4.6 | 1.28, 11.4 |
+| A: ignore the marks of packets that left before the last cut | 1.50, 1.0 | 1.04, 5.5 | 1.00, 15.4 | 1.00, 31.7 |
+| B: ignore marks while the round trip falls | 1.67, 1.0 | 1.42, 1.0 | 1.38, 4.6 | 1.20, 14.1 |
+| C: a window of 50 kB besides the rate | 1.53, 1.0 | 1.45, 1.0 | 1.33, 1.0 | 1.25, 1.2 |
+| A and C | 1.51, 1.0 | 1.12, 1.0 | 1.01, 13.0 | 1.00, 29.1 |
+| all three | 1.32, 1.0 | 1.15, 1.0 | 1.04, 13.0 | 1.00, 29.1 |
+
+A and C would pass the test, which has seven senders. With fifteen they spare no victim, and with two they still leave the link idle. None was kept, and none is DCQCN.
+
+**The model has the hardware's clocks.** NVIDIA's [list of DCQCN parameters](https://networking-docs.nvidia.com/doca/archive/3-4-0/dcqcn-cc-parameters) gives a first alpha of 1023/1024, updated every 1 µs, and a cut of up to a half every 4 µs.
+Published listings of those adapters' firmware settings have an increase every 300 µs (`RPG_TIME_RESET`) and one fast recovery (`RPG_THRESHOLD`). They also count bytes towards an increase, which the model does not.
+In the reference runs of conweave-ns3, a flood of 32 takes 7,511 µs under DCQCN and 5,578 µs without it. No measurement of such a flood on hardware was found.

@@ -16,6 +16,7 @@ The detour that is found is one of the pair's, and may not be the one that the p
 
 **Checked independently.** The first fix made jobs that do take waypoints 30% slower: an idle connection forgot them, and a receiver's grants never followed them. Both now do.
 See `a_job_whose_packets_take_waypoints_gets_the_windows_of_that_way`. Under `rccc` that job takes 2,874 µs, and took 2,848. Under `nscc` with 128 KiB it still takes 312 for 236.
-Its first window is now that of its own path, but later iterations are slower too, and why was not found.
+Its first window is now that of its own path, and later iterations were slower too.
 
 Another independent test found two more costs. A flapping link takes 3 to 10 times the processor time, since each connection searches for its detour again after each repair. And packets that were lost before a detour wait for its longer timeout, which can double an incast's time.
+[All three have since been fixed](following-a-path-had-costs.md).
