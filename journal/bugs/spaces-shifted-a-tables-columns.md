@@ -14,3 +14,5 @@ Keeping the empty cell of a double space was weighed and dropped: in a table tha
 **Tests.** The first three of `crates/network/tests/network/table_doubts.rs`. The two of refusals failed before the fix.
 
 **Cost.** `0 1 500` under `from to latency_ns bandwidth_Gbps` is now refused.
+
+The same test saw that a column `Rank No.` was ignored. It now gives the order, as `rank` does.

@@ -14,7 +14,12 @@ const COLUMNS: [Column; 2] = [
         unit: None,
         is_required: true,
     },
-    Column { names: &["rank"], fillers: &["id", "global", "world", "mpi"], unit: None, is_required: false },
+    Column {
+        names: &["rank"],
+        fillers: &["id", "number", "no", "nr", "num", "index", "global", "world", "mpi"],
+        unit: None,
+        is_required: false,
+    },
 ];
 
 pub type Span = RangeInclusive<u64>;

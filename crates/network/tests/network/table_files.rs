@@ -256,6 +256,7 @@ fn a_list_of_endpoints_may_have_ranges_and_a_heading() {
         "6;1;2\n3;0",
         "Job A\nEndpoint\n6.0\n1-3\n0",
         "gpu,global_rank\n0,4\n1,1\n2,2\n3,3\n6,0",
+        "endpoint,Rank No.\n0,4\n1,1\n2,2\n3,3\n6,0",
         "# endpoints\n6, 1, 2, 3, 0",
         "# endpoint,node\n6,3\n1,0\n2,1\n3,1\n0,0",
         "endpoint,rank,note\n0,4,x\n1,1,\n2,2,\n3,3,\n6,0,",
