@@ -21,6 +21,13 @@ pub(crate) fn open(bucket: &str, path: &str, place: String) -> Result<Store> {
         AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp),
         or_else("AWS_ALLOW_HTTP", "true"),
     );
+    let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    if endpoints.iter().find_map(|key| builder.get_config_value(key)).is_some_and(|url| !url.contains("://"))
+    {
+        let source =
+            "AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must begin with https:// or http://, or be unset";
+        return Err(object_store::Error::Generic { store: "S3", source: source.into() });
+    }
     open_with(builder, path, place, [&silence, &or_else("AWS_TIMEOUT", LONGEST)])
 }
 

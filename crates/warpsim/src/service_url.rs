@@ -18,6 +18,10 @@ impl ServiceUrl {
         let (scheme, rest) = url.split_once("://").unwrap_or(("", url));
         let authority = rest.split('/').next().unwrap_or_default();
         Some(match (self, scheme) {
+            // Python's `Path` makes that of a URL, and each host would have a store of its own.
+            (Self::Store, "") if ["s3:", "file:"].iter().any(|scheme| url.starts_with(scheme)) => {
+                "--store has lost a slash: write s3://BUCKET/PATH or file:///PATH, or put ./ before a folder of that name"
+            }
             (Self::Store, "" | "file") => return None,
             // A secret key may have a slash, which puts the `@` into the path.
             (Self::Store, "s3") if authority.contains([':', '@']) => {

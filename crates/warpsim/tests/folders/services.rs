@@ -12,6 +12,8 @@ fn a_url_with_a_password_or_an_unknown_scheme_is_refused_and_not_repeated() {
     for flag in [
         "--store https://me:swordfish@127.0.0.1:1/bucket",
         "--store s3://key:swordfish/x@bucket/runs",
+        "--store s3:/bucket/runs",
+        "--store file:/runs",
         "--etcd http://me:swordfish@127.0.0.1:1",
         "--etcd me:swordfish@127.0.0.1:1",
         "--etcd ftp://127.0.0.1:1",
