@@ -11,3 +11,5 @@
 **Test.** `a_sweep_of_an_earlier_release_loses_no_row_after_it_has_gained_one`.
 
 **Cost.** Each sweep reads its former table, and the job of each run that it drops.
+
+**Without `results.csv`** there was no guard at all, and the other stored tables were written over. The rows then come from `sweep.json` and the runs' folders: `the_other_tables_of_an_earlier_release_are_guarded_though_one_has_been_moved`.

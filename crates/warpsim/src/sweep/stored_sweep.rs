@@ -60,8 +60,21 @@ impl StoredSweep {
         let Some(manifest) = manifest else {
             return Ok(None);
         };
-        let rows = |table: Vec<u8>| csv::Reader::from_reader(&*table).deserialize().flatten().collect();
-        Ok(read(RESULT_TABLES[0])?.map(|table| Self { out: out.into(), manifest, rows: rows(table) }))
+        let rows = match read(RESULT_TABLES[0])? {
+            Some(table) => csv::Reader::from_reader(&*table).deserialize().flatten().collect(),
+            None if directory::first_taken(out, &RESULT_TABLES)?.is_none() => return Ok(None),
+            // Its user has moved that one.
+            None => {
+                let row = |run: PathBuf| {
+                    Some(Row {
+                        folder: run.strip_prefix(out).ok()?.into(),
+                        status: Status::of(&run).word().into(),
+                    })
+                };
+                directory::listed_runs(out, &manifest["runs"]).flatten().filter_map(row).collect()
+            }
+        };
+        Ok(Some(Self { out: out.into(), manifest, rows }))
     }
 
     pub fn is_of_another_release(&self) -> bool {
@@ -117,7 +130,8 @@ impl StoredSweep {
             return Ok(());
         }
         let read = |name| own::read(&self.out.join(name));
-        let table = read(RESULT_TABLES[0]).while_("reading the stored table")?;
+        let table = RESULT_TABLES.into_iter().find_map(|name| unless_absent(read(name)).transpose());
+        let table = table.transpose().while_("reading the stored table")?.unwrap_or_default();
         let copy = own::inside(&self.out, format!("earlier-tables-{:.12}", blake3::hash(&table).to_hex()));
         let copy = copy.while_("keeping the stored tables")?;
         directory::make(&copy)?;

@@ -231,3 +231,14 @@ fn a_sweep_of_an_earlier_release_loses_no_row_after_it_has_gained_one() {
         desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "made 2 of the 2 runs");
     }
 }
+
+#[test]
+fn the_other_tables_of_an_earlier_release_are_guarded_though_one_has_been_moved() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        desk.shell("mv sweep/results.csv .; cp sweep/results.parquet .");
+        look(&desk, "sweep design.toml --vary traffic.0.load=0.3 --seeds 2", "sweep")
+            .ends_with(2, "another folder");
+        desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "made 2 of the 2 runs");
+        desk.shell("cmp results.parquet sweep/earlier-tables-*/results.parquet");
+    }
+}
