@@ -113,13 +113,13 @@ fn run_in_folder(
     drop(starting);
     let machines = fleet.clone().filter(|fleet| !fleet.is_local());
     let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
-    let (parent, order) = start.make_room().inspect_err(|_| _ = is_new && give_up(&out, job, true))?;
+    let (parent, order) = start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
     let outcome = start.run(parent, order, &successor);
     successor.settle();
     if arguments.overwrite
-        && outcome.is_err()
+        && let Err(why) = &outcome
         && !successor.has_begun()
-        && give_up(&out, job, !is_new)
+        && give_up(&out, job, why, !is_new)
         && let Some(machines) = machines
         && let Ok(settings) = common.settings(&scenario, "")
     {
@@ -129,7 +129,18 @@ fn run_in_folder(
 }
 
 /// Returns whether the folder could be left as it was.
-fn give_up(out: &Path, job: &Job, may_have_announced: bool) -> bool {
+fn give_up(out: &Path, job: &Job, why: &Failure, may_have_announced: bool) -> bool {
+    // It may have come as text from a host.
+    if ["the disk is full", "No space left", "quota exceeded"]
+        .iter()
+        .any(|words| why.to_string().contains(words))
+    {
+        display::warn(&format!(
+            "--overwrite keeps the old run until the new one has begun, so the disk needs room for both. \
+             To give the old one up first, remove `hosts` and `tables` from {}.",
+            out.display()
+        ));
+    }
     let warn = |failure: &Failure| {
         let place = out.join(set_aside::REPLACED);
         display::warn(&format!("The former run stays in {} for now: {failure}", place.display()))

@@ -196,10 +196,13 @@ fn a_launch_with_overwrite_that_fails_before_its_first_commit_leaves_the_old_run
     let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
     shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
     site.flags += " --set seed=99 --overwrite";
+    site.skip_lines();
     crate::launcher::launch(&mut site, "3", &prelude);
     site.wait_until("a leader is refused", |site| site.stderr().contains("permission denied").then_some(()));
     let launcher = site.pid(0);
-    site.await_notice("Press Ctrl-C again", |_| crate::site::signal(&launcher, rustix::process::Signal::INT));
+    site.await_line("started", |_| true);
+    crate::site::signal(&launcher, rustix::process::Signal::INT);
+    site.wait_until("it is stopping", |site| site.stderr().contains("Press Ctrl-C again").then_some(()));
     crate::site::signal(&launcher, rustix::process::Signal::INT);
     let status = site.await_exit(0);
     etcd.stop();

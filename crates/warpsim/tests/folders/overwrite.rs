@@ -281,3 +281,21 @@ fn a_signal_ends_the_wait_for_a_login_and_leaves_the_old_run() {
         .ends_with(1, "stopped by a signal");
     assert!(desk.files("out") == before);
 }
+
+#[test]
+fn a_full_disk_leaves_the_old_run_and_says_how_to_give_it_up() {
+    if !crate::other_users::has_root() {
+        return;
+    }
+    let (desk, program) = (Desk::new(), crate::desk::WARPSIM);
+    let run = format!("{program} run design.toml --workers 1 --out disk/out");
+    let script = format!(
+        "mount -t tmpfs -o size=4m none disk; {run} --keep-checkpoints >lines; cp -a disk/out before
+         cat /dev/zero >disk/filler 2>errors || truncate -s -8192 disk/filler
+         if {run} --set seed=2 --overwrite 2>errors; then exit 1; fi
+         diff -r before disk/out; rm -r disk/out/hosts disk/out/tables; {run} --set seed=2 --overwrite >lines"
+    );
+    desk.write("script", &script);
+    desk.shell("mkdir disk; unshare --mount sh -e script");
+    assert!(desk.read("errors").contains("needs room for both"), "{}", desk.read("errors"));
+}
