@@ -18,4 +18,6 @@ With `--store`, a checkpoint that it could not announce raised the folder's last
 **With a store or an etcd.** That left such runs to lose all their work. The checkpoint is now written to the folder, copied to the store, and committed there and in etcd, after the wait for another start's lease (`sequential_services.rs`).
 At its start the run fetches the store's latest marked checkpoint, so it outlives its disk. It prints no line below either's last commit, and none if they can't be read.
 Tests: the last three in `folders/sequential.rs`, and `a_sequential_run_leaves_the_commit_of_its_signal_there`. A store or an etcd that fails now holds the start up for 15 s or more.
-The folder does not remember that store's id, as a host's would. One that remembers it from a parallel run saves its work and announces nothing.
+
+**`--take-over` was needed twice.** An independent test of the operator's tools found that a sequential run's commit did not use that flag up, since it wrote nothing in `authority.json`. It now notes each commit there as a host does, with the id that the run has in its store or its etcd.
+Tests: `a_sequential_runs_commit_uses_take_over_up`, and the one after it.

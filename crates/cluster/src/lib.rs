@@ -23,7 +23,7 @@ mod trial;
 
 pub use authority::{
     LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
-    remembered_in,
+    remember_commit, remembered_in,
 };
 pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};

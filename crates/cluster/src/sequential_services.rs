@@ -1,9 +1,10 @@
 //! What a sequential run asks of its `--store` and its `--etcd`. It has no host, and commits only when a signal stops it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
-use warpsim_catalog::{CheckpointId, CommitDelta};
+use warpsim_catalog::{CheckpointId, CommitDelta, RunId};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts::{
     ETCD_ALLOWANCE, ETCD_LEASE, LEASE, PRINTING, STORE_BACKOFF, STORE_LEASE, WAIT_NOTICE,
@@ -29,6 +30,16 @@ impl SequentialServices {
         };
         let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
         Ok(persist(in_store).await?.max(in_etcd).unwrap_or_default())
+    }
+
+    /// The ids that the run has in them.
+    pub async fn run_ids(&self) -> Result<BTreeSet<RunId>, Error> {
+        let in_store = async || match self.used_store()? {
+            Some(store) => store.run_ids().await.map_err(failed),
+            None => Ok(BTreeSet::new()),
+        };
+        let in_etcd = self.propose(Proposal::Read).await?.filter(|state| state.number > 0);
+        Ok(persist(in_store).await?.into_iter().chain(in_etcd.map(|state| state.run)).collect())
     }
 
     /// The store, with the checkpoints in it at which a signal has stopped the run, the latest first.
@@ -69,12 +80,18 @@ impl SequentialServices {
         Self::copy(disk, &store, checkpoint, is_what_if).await
     }
 
-    /// Commits one that has been uploaded. Returns whether it is the run's last commit, so that its line may be printed.
-    pub async fn commit(&self, disk: &Store, checkpoint: CheckpointId) -> Result<bool, Error> {
+    /// Commits one that has been uploaded. If it is the last commit, so that its line may be printed, the run's id is returned.
+    pub async fn commit(&self, disk: &Store, checkpoint: CheckpointId) -> Result<Option<RunId>, Error> {
         if self.last_commit().await? > checkpoint.time {
-            return Ok(false);
+            return Ok(None);
         }
         let store = persist(async || self.0.own_store()).await?;
+        let in_store = persist(async || {
+            let Some(store) = &store else { return Ok(None) };
+            let id = store.run_ids().await.map_err(failed)?.pop_first().unwrap_or(RunId(checkpoint.epoch.0));
+            store.add_run_id(id).await.map(|()| Some(id)).map_err(failed)
+        });
+        let in_store = in_store.await?;
         let commit = disk.commit(checkpoint).await.map_err(failed)?;
         let pieces = commit.rows.iter().filter(|rows| rows.epoch == checkpoint.epoch).map(|rows| rows.end);
         let commit = CommitDelta::new(checkpoint, commit.totals, pieces.collect());
@@ -91,8 +108,11 @@ impl SequentialServices {
         }
         let taken =
             self.propose(Proposal::Commit(commit.clone(), vec![vec![HostId(0)]], Duration::ZERO)).await?;
-        Ok(taken.is_none_or(|state| state.epoch == checkpoint.epoch && state.commit == Some(commit))
-            && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time))
+        let run = taken.as_ref().map(|state| state.run).or(in_store);
+        let is_last = taken
+            .is_none_or(|state| state.epoch == checkpoint.epoch && state.commit == Some(commit))
+            && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time);
+        Ok(run.filter(|_| is_last))
     }
 
     /// Nothing is made in a store that the job has never used.

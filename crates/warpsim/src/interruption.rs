@@ -1,6 +1,7 @@
 //! A sequential run stops at a signal with a checkpoint, and the next goes on from there. It loads no other of its folder's, since a
 //! reference must owe nothing to the parallel engine.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use tokio::runtime::Runtime;
-use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_catalog::{CheckpointId, Commit, RunId};
 use warpsim_cluster::{Error, Folder, SequentialServices, Settings, saved_name, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -84,14 +85,18 @@ impl Sharing {
         })
     }
 
-    /// Gives the store a checkpoint of the folder's. Returns whether that is now the run's last commit.
-    pub fn save(&self, checkpoint: CheckpointId, may_commit: bool) -> bool {
+    /// Gives the store a checkpoint of the folder's. If that is now the run's last commit, it returns the run's id.
+    pub fn save(&self, checkpoint: CheckpointId, may_commit: bool) -> Option<RunId> {
         let commit = async {
             let disk = self.disk()?;
             self.services.upload(&disk, checkpoint, self.is_what_if).await?;
-            Ok(may_commit && self.services.commit(&disk, checkpoint).await?)
+            if may_commit { self.services.commit(&disk, checkpoint).await } else { Ok(None) }
         };
-        self.attempt("the checkpoint is in --out, but is not committed", commit) == Some(true)
+        self.attempt("the checkpoint is in --out, but is not committed", commit).flatten()
+    }
+
+    pub fn run_ids(&self) -> BTreeSet<RunId> {
+        self.attempt("the run's id can't be read", self.services.run_ids()).unwrap_or_default()
     }
 
     fn disk(&self) -> Result<Store, Error> {

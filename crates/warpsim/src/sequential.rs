@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Folder, FolderLock, Status, admit_start, may_lack_a_commit};
+use warpsim_cluster::{Folder, FolderLock, Status, admit_start, may_lack_a_commit, remember_commit};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -87,9 +87,15 @@ pub(crate) fn run(
     let new_writer = || CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation, keeps);
     let saves = keeps || !cuts.is_empty() || until < Time::MAX || interrupted.is_some();
     let mut checkpoints = saves.then(new_writer).transpose()?;
+    let settings = || arguments.common.settings(scenario, "").map(|settings| claim.localise(settings));
     let must_be_silent = || -> Result<bool, Failure> {
-        let settings = claim.localise(arguments.common.settings(scenario, "")?);
-        Ok(may_lack_a_commit(&settings, &*scenario.simulation)?)
+        let settings = settings()?;
+        let lacks = |found| may_lack_a_commit(&settings, &*scenario.simulation, &found);
+        Ok(lacks(BTreeSet::new())? && sharing.as_ref().map_or(Ok(true), |it| lacks(it.run_ids()))?)
+    };
+    let announce = |display: &Display, time, totals, run| -> Result<(), Failure> {
+        display.commit(time, totals);
+        Ok(remember_commit(&settings()?, &*scenario.simulation, run, time)?)
     };
     let is_silent = (saves || branch.is_some()) && must_be_silent()?;
     if is_silent {
@@ -162,12 +168,10 @@ pub(crate) fn run(
                 let noted = checkpoints.map(|it| it.note_interruption(stop, arguments.from.is_some()));
                 let noted = noted.transpose().while_("storing a checkpoint")?;
                 let may_announce = stop >= floor && !must_be_silent()?;
-                let is_shared = sharing
-                    .as_ref()
-                    .zip(noted)
-                    .is_none_or(|(sharing, noted)| sharing.save(noted, may_announce));
-                let saved = (may_announce && is_shared).then_some(stop);
-                saved.inspect(|&time| display.commit(time, replay.totals()));
+                let run =
+                    sharing.as_ref().zip(noted).map(|(sharing, noted)| sharing.save(noted, may_announce));
+                let saved = (may_announce && run != Some(None)).then_some(stop);
+                saved.map_or(Ok(()), |time| announce(display, time, replay.totals(), run.flatten()))?;
                 signals.inspect(|signals| signals.answer(display, saved));
                 return Err(stopped_by_signal(Some(stop)));
             }
@@ -176,13 +180,13 @@ pub(crate) fn run(
             }
             Ok(Pause::Reached) if cuts.remove(&stop) => {
                 if stop >= floor && !is_silent {
-                    display.commit(stop, replay.totals())
+                    announce(display, stop, replay.totals(), None)?
                 }
             }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 if !is_silent {
-                    display.commit(until, totals);
+                    announce(display, until, totals, None)?;
                 }
                 claim.confirm()?;
                 let conclusion = partial::unless_panicked(replay.conclude_partial(until));

@@ -1,12 +1,14 @@
 //! What a host's disk says of the run's past, beside that host's own checkpoints: the run's id and its authority, and the last
 //! commit in any other folder.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
+use warpsim_catalog::RunId;
 use warpsim_model::Time;
 use warpsim_recovery::{Config, Memory, Note};
 use warpsim_runtime::Simulation;
@@ -132,10 +134,31 @@ impl LaunchersMemory {
 }
 
 /// Whether the run has had an authority that may have committed more than its folder here knows of.
-pub fn may_lack_a_commit(settings: &Settings, simulation: &dyn Simulation) -> Result<bool, Error> {
+/// These ids have been `found` in its store and its etcd.
+pub fn may_lack_a_commit(
+    settings: &Settings,
+    simulation: &dyn Simulation,
+    found: &BTreeSet<RunId>,
+) -> Result<bool, Error> {
+    Ok(recall_alone(settings, simulation)?.1.may_lack_a_commit(found))
+}
+
+/// Has the folder remember a sequential run's commit, with the id that the `run` has in its store or its etcd.
+pub fn remember_commit(
+    settings: &Settings,
+    simulation: &dyn Simulation,
+    run: Option<RunId>,
+    time: Time,
+) -> Result<(), Error> {
+    let (file, config) = recall_alone(settings, simulation)?;
+    let run = run.or(config.memory.run_under(config.authority)).unwrap_or(RunId(warpsim_transport::random()));
+    config.note_of_commit(run, time).map_or(Ok(()), |note| file.remember(note)).map_err(Error::other)
+}
+
+fn recall_alone(settings: &Settings, simulation: &dyn Simulation) -> Result<(MemoryFile, Config), Error> {
     let mut config = settings.config(&Place::alone(), simulation);
-    MemoryFile::recall(&settings.out, &saved_name(&settings.job), &mut config, drop)?;
-    Ok(config.may_lack_a_commit())
+    MemoryFile::recall(&settings.out, &saved_name(&settings.job), &mut config, drop)
+        .map(|file| (file, config))
 }
 
 impl MemoryFile {

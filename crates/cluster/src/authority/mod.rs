@@ -11,4 +11,4 @@ pub(crate) use first_launch::refuse_latecomer;
 pub use first_launch::{admit_start, note_first_launch};
 pub use launcher_id::LauncherId;
 pub(crate) use memory::{FILE, MemoryFile, note_copied};
-pub use memory::{LaunchersMemory, last_recorded, may_lack_a_commit, remembered_in};
+pub use memory::{LaunchersMemory, last_recorded, may_lack_a_commit, remember_commit, remembered_in};

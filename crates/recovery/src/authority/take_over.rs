@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::memory::Run;
+use super::memory::{Note, Run};
 use super::{AuthorityKind, Heard, HostsFile, Memory};
 use crate::config::COPIES;
 use crate::{Config, HostId};
@@ -80,9 +80,17 @@ fn check_machines(
 
 impl Config {
     /// Whether a process that has no peers must announce nothing, because its disk remembers an authority that is out of sight.
-    pub fn may_lack_a_commit(&self) -> bool {
+    /// It has `found` these ids in its store and its etcd.
+    pub fn may_lack_a_commit(&self, found: &BTreeSet<RunId>) -> bool {
         let knowledge = self.knowledge();
         let heard = Heard { hosts: [(self.me, &knowledge)].into(), ..Heard::default() };
-        !self.takes_over && check(&self.memory, &heard, &BTreeSet::new(), self).is_err()
+        !self.takes_over && check(&self.memory, &heard, found, self).is_err()
+    }
+
+    /// What such a process is to remember of a commit that it has announced, unless the run has never left its disk.
+    pub fn note_of_commit(&self, run: RunId, floor: Time) -> Option<Note> {
+        let (authority, lines, is_repeated) = (self.authority, self.roster.lines, true);
+        let note = Note { run, authority, floor, lines, is_committed: true, is_repeated, machine: None };
+        (authority != AuthorityKind::Disk || !self.memory.is_empty()).then_some(note)
     }
 }

@@ -92,6 +92,24 @@ fn a_sequential_run_announces_nothing_below_its_folders_last_commit() {
 }
 
 #[test]
+fn a_sequential_runs_commit_uses_take_over_up() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --store store --out out --until 10us");
+    assert_eq!(desk.run("--sequential --take-over --out out --until 20us").times("commit"), [20]);
+    assert_eq!(desk.run("--sequential --out out --until 30us").times("commit"), [30]);
+}
+
+#[test]
+fn a_sequential_runs_folder_remembers_the_store_that_has_its_commit() {
+    let desk = Desk::new();
+    let (_, first) = interrupt(&desk, Signal::TERM, "--store store");
+    let (run, second) = interrupt(&desk, Signal::TERM, "--store store");
+    assert_eq!(picoseconds(&run, "resumed"), [first]);
+    let without = desk.run(&format!("{ENDLESS} --sequential --out out --until {}ps", second + 1));
+    assert!(without.ends_with(0, "--take-over").times("commit").is_empty());
+}
+
+#[test]
 fn a_diagnostic_stands_whatever_until_is_given_later() {
     let desk = Desk::new();
     desk.write("bug.toml", include_str!("../../../../examples/protocol-bug.toml"));
