@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use warpsim_model::Time;
+
 use crate::ids::{EndpointId, RouterId};
 use crate::layout::placement::Placement;
-use crate::link_layer::link::LinkKind;
+use crate::link_layer::link::{LinkKind, Links};
 use crate::topology::{Topology, Trip, wires};
 
 /// A graph works out a table at each router that it is asked about, so the rest of a longer path is searched for.
@@ -30,6 +32,12 @@ pub fn links(
     }
     path.push(last);
     Some(path)
+}
+
+/// The time in a path's links, and in the routers between them.
+pub fn latency(path: &[LinkKind], links: &Links) -> Time {
+    let in_routers = path.iter().rev().skip(1).map(|&link| links[link].delay);
+    path.iter().map(|&link| links[link].latency).chain(in_routers).fold(Time::ZERO, Time::saturating_add)
 }
 
 /// The links between routers that all shortest paths between two endpoints begin with, up to their first choice.

@@ -43,6 +43,17 @@ pub struct HostView<'a, 'cx, N, M: AnyNetwork> {
     pub cx: &'a mut Context<'cx, M>,
 }
 
+impl<N: HostInterface<M>, M: AnyNetwork> HostView<'_, '_, N, M> {
+    fn tell_after(&mut self, least: Time, to: EndpointId, tag: u32) {
+        let (ends, network) = ([self.me(), to], self.network);
+        let switch = network.servers.switch_between(ends[0], to);
+        let delay = switch.map_or_else(|| out_of_band::least_delay(ends, network), |switch| switch.latency);
+        // If it took no time, a rank could never know that it has heard all that a moment brings.
+        let delay = delay.max(least).max(Time(1));
+        self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
+    }
+}
+
 impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     fn me(&self) -> EndpointId {
         self.nic.id()
@@ -93,12 +104,11 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        let (ends, network) = ([self.me(), to], self.network);
-        let switch = network.servers.switch_between(ends[0], to);
-        let delay = switch.map_or_else(|| out_of_band::least_delay(ends, network), |switch| switch.latency);
-        // If it took no time, a rank could never know that it has heard all that a moment brings.
-        let delay = delay.max(Time(1));
-        self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
+        self.tell_after(Time::ZERO, to, tag);
+    }
+
+    fn answer(&mut self, to: EndpointId, tag: u32) {
+        self.tell_after(out_of_band::idle_delay([self.me(), to], self.network), to, tag);
     }
 
     fn start_followers(&mut self) {

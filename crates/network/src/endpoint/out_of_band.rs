@@ -2,6 +2,7 @@
 
 use warpsim_model::Time;
 
+use crate::design::shortest_path;
 use crate::event::Event;
 use crate::ids::EndpointId;
 use crate::{AnyNetwork, Context, Network};
@@ -27,6 +28,15 @@ pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
     let links = if from == to { 0 } else { network.topology.distance_bound(from, to).max(1) };
     let way = delay * (u64::from(links) + 1) + network.placement.least_latency(from, to, links);
     way.saturating_sub(Time(1)).max(least_delay(ends, network))
+}
+
+/// What a packet of no size takes on an idle shortest path, which may begin with a scale-up switch.
+pub fn idle_delay([from, to]: [EndpointId; 2], network: &Network) -> Time {
+    let Network { servers, topology, placement, links, .. } = network;
+    let switched = servers.through_switch(from, to).zip(servers.scale_up);
+    let (gateway, in_server) = switched.map_or((from, Time::ZERO), |(peer, switch)| (peer, switch.latency));
+    let path = (gateway != to).then(|| shortest_path::links([gateway, to], &**topology, placement));
+    in_server + shortest_path::latency(&path.flatten().unwrap_or_default(), links)
 }
 
 /// The least time from one endpoint to another that the layout promises.

@@ -97,16 +97,16 @@ impl Topology for Planes {
     }
 
     /// Twins come together, since they share their endpoints. That of plane 0 is last, and the endpoints follow it.
-    fn drawing_order(&self) -> Option<&[RouterId]> {
-        self.one.drawing_order()
-    }
-
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {
         self.one.arrange(&mut |router, cluster| {
             for plane in (0..self.count).rev() {
                 place(RouterId(plane * self.routers_each.get() + router.0), cluster);
             }
         });
+    }
+
+    fn drawing_order(&self) -> Option<&[RouterId]> {
+        self.one.drawing_order()
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {

@@ -51,6 +51,12 @@ pub trait Host {
     /// at least a picosecond.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
+    /// The same, but it takes as long as the links and routers of an idle path there do.
+    #[doc(hidden)]
+    fn answer(&mut self, to: EndpointId, tag: u32) {
+        self.tell(to, tag);
+    }
+
     /// Starts the entries that come `after` this one. It is called once, when the pattern [has finished here](super::Workload::finishes_at).
     fn start_followers(&mut self);
 

@@ -107,12 +107,12 @@ fn ranks_at_which_collectives_become_ready_in_different_orders_agree_on_one() {
     assert_eq!(run.count("traffic/0/iteration_time_ps"), MICROSECOND + 2 * SWAP_PS - 600 * 80);
 }
 
-/// As in ASTRA-sim. Word of that takes the router's delay, or through a scale-up switch its latency and at least a picosecond.
+/// As in ASTRA-sim. Word of that takes the latency of the way back, and at least a picosecond.
 #[test]
 fn a_send_finishes_when_its_message_has_arrived() {
     let sender = [Node::send(1, 12_000), Node::send(1, 12_000), Node::compute(5, 0).after(1)];
     let study = trace(&[&sender, &[Node::receive(0, 12_000), Node::receive(0, 12_000)]]);
-    assert_eq!(time(&study), 20 * PACKET_PS + 50_000 + 30_000 + 5 * MICROSECOND);
+    assert_eq!(time(&study), 20 * PACKET_PS + 2 * 50_000 + 5 * MICROSECOND);
     let server = "servers = { endpoints = 2, scale_up = { bandwidth = '960Gbps', latency = '0ns' } }";
     assert_eq!(time(&study.with(server)), 200_001 + 5 * MICROSECOND);
 }

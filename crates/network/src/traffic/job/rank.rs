@@ -198,7 +198,7 @@ impl<P: Program> Turn<'_, P> {
 
     pub fn on_message(&mut self, source: EndpointId, tag: u32) -> Result<(), Impossible> {
         if tag >= CONFIRMED && self.program.confirms() {
-            self.host.tell(source, tag);
+            self.host.answer(source, tag);
         }
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         mailbox.arrived += 1;
