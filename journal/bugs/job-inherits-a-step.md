@@ -7,3 +7,6 @@
 **Fix.** A step's variables don't count if the `slurmstepd` that started the task is named for a batch script or another job. Where `/proc` hides that process, they count as before.
 
 **Test.** `jobs::a_job_that_has_inherited_another_steps_number_uses_all_its_nodes` in the suite `queue`.
+
+**Likewise for memory.** `srun` refuses `SLURM_MEM_PER_CPU` beside `SLURM_MEM_PER_NODE`, so the former is then kept from it (`a_job_that_has_inherited_another_kind_of_memory_limit_…`).
+If it is the latter that was inherited, and it is more than the job has, hosts still can't start.

@@ -130,6 +130,10 @@ impl Node {
             "--job-name=warpsim",
         ]);
         UNWANTED_VARIABLES.iter().for_each(|variable| _ = srun.env_remove(variable));
+        // `srun` refuses the two together, and a job inherits that of any job which has submitted it.
+        if env::var_os("SLURM_MEM_PER_NODE").is_some() {
+            srun.env_remove("SLURM_MEM_PER_CPU");
+        }
         srun
     }
 }

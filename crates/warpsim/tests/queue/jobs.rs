@@ -193,3 +193,11 @@ fn a_job_that_has_inherited_another_steps_number_uses_all_its_nodes() {
     wait_for_hosts(&slurm, 0, 2);
     assert_completes(&slurm, &job);
 }
+
+#[test]
+fn a_job_that_has_inherited_another_kind_of_memory_limit_starts_its_hosts() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=2 --export=ALL,SLURM_MEM_PER_NODE=0,SLURM_MEM_PER_CPU=1000", "run", "");
+    assert_completes(&slurm, &job);
+}
