@@ -24,3 +24,9 @@ An independent test of the launcher found these. In each the run computed from z
 | The former machines were booting, and refused the login | A failed login was final | It is tried every 2 s while the last commit's checkpoint is lacking | `former_machines_that_refuse_the_first_logins_…` |
 
 **Cost.** A start that drops machines reads the checkpoint once more. One whose checkpoint went with its machines now waits 40 s before it computes, even if their logins fail at once.
+
+## A file that takes over a minute
+
+An independent test slowed the logins to 90 kB/s, and the launcher gave up gathering while bytes were still coming. A file is one line, and its waits were renewed only by whole lines.
+So were those for a partial result, for former machines, and a host's own for its launcher. Each is now renewed by any part of a long line.
+The whole case takes minutes, so the project's test is only of what renews the wait: `a_part_of_a_long_line_shows_that_a_file_is_coming_…`.

@@ -17,7 +17,7 @@ use crate::display;
 use crate::failure::Failure;
 use crate::partial::Parts;
 
-/// How long hosts that have reached `--until` get to send each part of the partial result.
+/// How long hosts that have reached `--until` get to send more of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Launcher<'_> {
@@ -34,6 +34,9 @@ impl Launcher<'_> {
             && self.preemption.signals.strongest().is_none()
             && Instant::now() < deadline
         {
+            if self.supervisors.iter().any(Supervisor::is_sending_file) {
+                deadline = Instant::now() + PARTIAL_TIMEOUT;
+            }
             if let Ok((host, event)) = self.events.recv_timeout(POLL_INTERVAL) {
                 self.supervisors[host.index()].observe(&event);
                 match event {

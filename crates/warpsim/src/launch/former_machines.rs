@@ -272,7 +272,9 @@ impl FormerMachines {
     ) -> Result<(), Failure> {
         let (intake, mut heard) = (gathered.intake()?, Instant::now());
         loop {
-            if heard.elapsed() > timeouts::TABLE_CHUNK {
+            if logins.is_any_sending_file() {
+                heard = Instant::now();
+            } else if heard.elapsed() > timeouts::TABLE_CHUNK {
                 collection.give_up_on_senders();
                 heard = Instant::now();
             }

@@ -89,6 +89,9 @@ impl Launcher<'_> {
             if let Some(commit) = self.collection.complete() {
                 return intake.record(commit);
             }
+            if self.supervisors.iter().any(Supervisor::is_sending_file) {
+                heard = Instant::now();
+            }
             if !self.supervisors.iter().any(|it| may_send(it) && self.collection.awaits(it.host))
                 || heard.elapsed() > timeouts::TABLE_CHUNK
                 || self.preemption.signals.is_urgent()

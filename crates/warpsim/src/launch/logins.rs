@@ -68,6 +68,10 @@ impl<'f> Logins<'f> {
         }
     }
 
+    pub fn is_any_sending_file(&self) -> bool {
+        self.open.values().any(|login| login.process.is_sending_file())
+    }
+
     pub fn send(&self, host: HostId, line: String) {
         if let Some(login) = self.open.get(&host) {
             login.process.send(line);

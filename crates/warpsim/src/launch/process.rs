@@ -48,6 +48,8 @@ pub(crate) struct Process {
 struct ReaderState {
     /// Set whenever bytes come.
     has_read: AtomicBool,
+    /// Likewise if they end no line.
+    has_read_in_line: AtomicBool,
     is_writing: AtomicBool,
 }
 
@@ -126,6 +128,11 @@ impl Process {
         }
     }
 
+    /// Whether more of a long line has come since the last call. A file is one line, which may take any time, and a heartbeat is not long.
+    pub(super) fn is_sending_file(&self) -> bool {
+        self.reader.has_read_in_line.swap(false, Relaxed)
+    }
+
     /// Whether it has been stopped for using the terminal, which only the launcher's own process group may do.
     pub fn wants_terminal(&self) -> bool {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
@@ -169,7 +176,10 @@ struct ActivityReader<R>(R, Arc<ReaderState>);
 
 impl<R: Read> Read for ActivityReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|_| self.1.has_read.store(true, Relaxed))
+        let count = self.0.read(buffer)?;
+        self.1.has_read.store(true, Relaxed);
+        self.1.has_read_in_line.fetch_or(count > 0 && !buffer[..count].contains(&b'\n'), Relaxed);
+        Ok(count)
     }
 }
 
@@ -181,6 +191,17 @@ fn spawn_thread(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_part_of_a_long_line_shows_that_a_file_is_coming_and_a_heartbeat_does_not() {
+        let is_file = |bytes: &[u8]| {
+            let state = Arc::<ReaderState>::default();
+            read_lines(bytes, state.clone(), |_| {});
+            state.has_read_in_line.load(Relaxed)
+        };
+        assert!(is_file(&[b'A'; 100_000]));
+        assert!(!is_file(super::super::protocol::encode(&HostMessage::Heartbeat).as_bytes()));
+    }
 
     #[test]
     fn a_wait_for_the_launchers_disk_is_not_the_hosts_silence_and_the_host_is_told_of_it() {

@@ -13,8 +13,9 @@ use warpsim_recovery::Announcement;
 
 use super::protocol::{self, HostMessage};
 
-/// How long a host that is done waits for a launcher to read each of its last lines, which hold the tables.
+/// How long a host that is done waits for a launcher to read each [`WRITE_BYTES`] of its last lines, which hold its files.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_BYTES: usize = 64 << 10;
 
 /// Places in [`State::replay`].
 const HEARTBEAT: usize = 0;
@@ -25,7 +26,7 @@ const LAST_COMMIT: usize = 3;
 #[derive(Default)]
 pub(super) struct Subscribers {
     state: Mutex<State>,
-    /// Set whenever a launcher has taken a line, or has said that it will.
+    /// Set whenever a launcher has taken a line or a part of one, or has said that it will.
     has_written: Arc<AtomicBool>,
 }
 
@@ -89,8 +90,10 @@ impl Subscribers {
         let (lines, queue) = mpsc::channel();
         let mut all = state.replay.clone().into_iter().flatten().map(Output::Line).chain(queue);
         let has_written = self.has_written.clone();
-        let mut write_line =
-            move |line: &str| output.write_all(line.as_bytes()).map(|()| has_written.store(true, Relaxed));
+        let mut write_line = move |line: &str| {
+            let mut parts = line.as_bytes().chunks(WRITE_BYTES);
+            parts.try_for_each(|part| output.write_all(part).map(|()| has_written.store(true, Relaxed)))
+        };
         let writer = thread::spawn(move || drop(all.try_for_each(|next| next.write(&mut write_line))));
         state.queues.push((lines, writer));
     }
@@ -150,8 +153,12 @@ impl Subscribers {
         self.state()
             .queues
             .retain(move |(lines, _)| lines.send(Output::Flush { _done: done.clone() }).is_ok());
-        written.recv_timeout(WRITE_TIMEOUT) != Err(mpsc::RecvTimeoutError::Timeout)
-            && !self.state().queues.is_empty()
+        while written.recv_timeout(WRITE_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout) {
+            if !self.has_written.swap(false, Relaxed) {
+                return false;
+            }
+        }
+        !self.state().queues.is_empty()
     }
 
     /// Waits until every queue has been written out.

@@ -211,6 +211,11 @@ impl Supervisor {
         self.process.as_ref().is_some_and(|process| process.silence >= WAIT_NOTICE)
     }
 
+    /// See [`Process::is_sending_file`].
+    pub fn is_sending_file(&self) -> bool {
+        self.process.as_ref().is_some_and(Process::is_sending_file)
+    }
+
     /// Whether the launcher's disk holds up what the host sends.
     pub fn awaits_disk(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.disk_wait >= WAIT_NOTICE)
