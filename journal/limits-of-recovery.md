@@ -35,5 +35,6 @@ A store that is always slow, or a launcher that is, could be refused its lines, 
 
 ## A host that first starts after the end
 
-This holds only for a run with no store, etcd or shared folder, any of which could tell of the end. The host's disk is empty, and no peer runs. That is also what a host sees which starts before the others, or behind a firewall. It can't learn of a result that no process is left to tell of.
+In a shared folder such a host finds the result, and with a store it computes that from the last checkpoint. An etcd could tell it that the run is over, and does not, but has no room for the files.
+The rest holds for a run with none of these. The host's disk is empty, and no peer runs. That is also what a host sees which starts before the others, or behind a firewall. It can't learn of a result that no process is left to tell of.
 It could compute the whole run alone, but so would every host whose ports are closed. So it exits after 120 s, and names both causes.

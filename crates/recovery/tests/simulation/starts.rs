@@ -107,6 +107,17 @@ fn a_commit_outlives_every_record_of_it() {
     world.run_for(10 * SECOND);
 }
 
+#[test]
+fn with_a_store_a_host_that_misses_the_whole_run_gets_the_result_from_its_last_checkpoint() {
+    let setup = Setup { starter: Starter::Hand, has_store: true, ..Setup::of(3) };
+    let mut world = World::new(1, Setup { end: warpsim_model::Time(100), ..setup });
+    hosts([0, 1]).into_iter().for_each(|host| world.boot(host));
+    world.run_for(30 * SECOND);
+    assert!(world.machines.iter().all(|machine| machine.process.is_none()));
+    world.boot(HostId(2));
+    assert!(world.publishes_within(40 * SECOND, HostId(2)) && world.last_plan().origin.is_some());
+}
+
 /// Expected to fail: nobody is left to tell it.
 #[test]
 #[should_panic(expected = "hosts could be reached")]
