@@ -77,6 +77,7 @@ impl Host {
             launchers: Default::default(),
             copy_of: None,
             memory: Default::default(),
+            processor_times: Default::default(),
         };
         Self {
             me: config.me,

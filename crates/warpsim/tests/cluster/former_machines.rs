@@ -196,9 +196,8 @@ fn a_damaged_file_that_a_launcher_has_gathered_is_named_and_fetched_again() {
     if !has_root() {
         return;
     }
-    let starts: [(usize, fn(&mut Site)); 2] =
-        [(3, launch_on_own_disks), (1, |site| site.run(&["--workers", "2"]))];
-    for (hosts, start) in starts {
+    let starts: [fn(&mut Site); 2] = [launch_on_own_disks, |site| site.run(&["--workers", "2"])];
+    for (hosts, start) in [3, 1].into_iter().zip(starts) {
         let mut site = gathered_from_three_of(6);
         let files = crate::files::files_in(&site.disk(0));
         let file = files.iter().find(|it| it.with_file_name("").ends_with("gathered/checkpoints")).unwrap();
