@@ -101,11 +101,6 @@ impl Network {
         self.ethernet.as_ref().expect("only an Ethernet fabric has Ethernet devices")
     }
 
-    /// Whether any of its jobs has the switches reduce.
-    pub fn reduces(&self) -> bool {
-        self.forest.len() > 0
-    }
-
     /// For the NICs that have connections.
     #[inline(always)]
     pub(crate) fn nic(&self) -> &NicDesign {

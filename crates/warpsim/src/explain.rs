@@ -117,10 +117,6 @@ fn explain_delay(
     progress: OnProgress,
 ) -> Result<Answer, Failure> {
     let network = Network::of_model(simulation).ok_or_else(not_a_network)?;
-    if network.reduces() {
-        let help = "use probes or the table of links, or run it with another `algorithm`";
-        return Err(Failure::BadInput(miette!(help = help, "packets that switches reduce can't be traced")));
-    }
     let checkpoint = arguments.since.map(|since| {
         traced_replay::latest_checkpoint(&arguments.folder, arguments.store.as_deref(), job, since)
     });

@@ -7,13 +7,11 @@
 use std::slice::from_ref;
 
 use foldhash::HashMap;
-use warpsim_model::kernel::Envelope;
 use warpsim_model::{Bytes, LpId, Time, touch};
 
-use super::crossing::{Crossing, LinkId, MessageId, Wiring, departure};
+use super::crossing::{BufferId, Crossing, LinkId, Owner, Wiring};
 use crate::Network;
-use crate::fabric::Cargo;
-use crate::ids::PortId;
+use crate::ids::{Channel, PortId};
 use crate::layout::placement::Node;
 use crate::link_layer::link::LinkKind;
 use crate::scenario::Queueing;
@@ -33,6 +31,13 @@ pub enum Reason {
     Corrupting,
     /// The router at its far end had no way on.
     NoPath,
+}
+
+impl Reason {
+    /// Why a link itself has lost a packet.
+    pub fn of_loss(far_end: FarEnd, time: Time, network: &Network) -> Self {
+        if network.is_out(far_end, time) { Self::Down } else { Self::Corrupting }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +64,7 @@ struct Output {
     /// When a credit or a resume last let a packet go.
     released_at: Time,
     /// That of its last packet, if known, and when the last packet of any other had left.
-    message: Option<MessageId>,
+    message: Option<Owner>,
     shared_until: Time,
 }
 
@@ -75,10 +80,12 @@ struct Input {
 #[derive(Clone, Copy)]
 pub struct Blocker {
     root: Root,
+    /// Its wait at the head of its queue, and its whole stay in the buffer.
     wait: Time,
+    stay: Time,
     left: Time,
     /// Its message, if nothing but that held it up.
-    own: Option<MessageId>,
+    own: Option<Owner>,
 }
 
 /// The links that some LPs send on, and the buffers of those and of the links that they receive from.
@@ -87,7 +94,7 @@ pub struct Links {
     /// A packet's event names only the far end.
     outputs: HashMap<FarEnd, Output>,
     far_ends: HashMap<LinkId, FarEnd>,
-    inputs: HashMap<LinkId, Input>,
+    inputs: HashMap<BufferId, Input>,
 }
 
 impl Links {
@@ -154,21 +161,21 @@ impl Links {
     }
 
     /// Notes what another tracer has found to hold up the buffer at the far end of a link.
-    pub fn block(&mut self, link: LinkId, blocker: Blocker) {
-        self.inputs.entry(link).or_default().blocker = Some(blocker);
+    pub fn block(&mut self, buffer: BufferId, blocker: Blocker) {
+        self.inputs.entry(buffer).or_default().blocker = Some(blocker);
     }
 
-    /// Notes any packet's time on its link.
+    /// Notes the `times` of any packet or flit on its link. They may go by its kind, and by whether it leads to a router.
     #[inline]
     pub fn book(
         &mut self,
-        (here, sent): (LpId, &Envelope<()>),
-        (cargo, message): (&Cargo, Option<MessageId>),
+        (here, far_end): (LpId, FarEnd),
+        times: impl FnOnce(LinkKind, bool) -> [Time; 2],
+        message: Option<Owner>,
         network: &Network,
     ) -> Crossing {
-        let link =
-            self.output(here, network.placement.input(sent.to, cargo.input, &*network.topology), network);
-        let [start, end] = departure(cargo.bytes, sent.key.time(), link.kind, network, link.leads_to_router);
+        let link = self.output(here, far_end, network);
+        let [start, end] = times(link.kind, link.leads_to_router);
         let most_slack =
             network.links[link.kind].time_for(network.transport.largest_packet()) * SLACK_PACKETS;
         let replaying = std::mem::take(&mut link.replaying).min(start.saturating_sub(link.free_at));
@@ -184,7 +191,19 @@ impl Links {
         link.free_at = end;
         let Output { port, kind, full_since, released_at, shared_until, .. } = *link;
         let is_replaying = link.replayed.0 > (start.saturating_sub(full_since)).0 / SLACK_SHARE;
-        Crossing { link: (here, port), kind, start, end, full_since, released_at, shared_until, is_replaying }
+        let (link, channel, taken) = ((here, port), Channel(0), None);
+        Crossing {
+            link,
+            kind,
+            channel,
+            start,
+            end,
+            full_since,
+            released_at,
+            shared_until,
+            is_replaying,
+            taken,
+        }
     }
 
     /// The root of a data packet's wait, which began when it was `ready`. It came by `input`, unless this is its
@@ -195,7 +214,7 @@ impl Links {
         &mut self,
         crossing: &Crossing,
         ready: Time,
-        (input, message): (Option<LinkId>, Option<MessageId>),
+        (input, message): (Option<BufferId>, Option<Owner>),
         network: &Network,
     ) -> (Option<Root>, Option<Blocker>) {
         let Some(input) = input else { return (self.root_at_output(crossing, ready, network), None) };
@@ -217,7 +236,8 @@ impl Links {
         // An old blocker fades as time passes.
         let is_worst =
             input.blocker.is_none_or(|old| left.saturating_add(wait) >= old.left.saturating_add(old.wait));
-        let blocker = root.filter(|_| is_worst).map(|root| Blocker { root, wait, left, own });
+        let blocker =
+            root.filter(|_| is_worst).map(|root| Blocker { root, wait, stay: left - ready, left, own });
         input.blocker = blocker.or(input.blocker);
         match input.blocker {
             Some(ahead) if at_head > ready && ahead.left >= ready => (Some(ahead.root), blocker),
@@ -231,7 +251,7 @@ impl Links {
         root: Root,
         crossing: &Crossing,
         ready: Time,
-        (input, message): (Option<LinkId>, Option<MessageId>),
+        (input, message): (Option<BufferId>, Option<Owner>),
         network: &Network,
     ) -> bool {
         if root.reason != Reason::Congested || crossing.shared_until > ready {
@@ -240,16 +260,17 @@ impl Links {
             return network.links[crossing.kind].bandwidth == network.links.full_rate(crossing.kind);
         }
         let mut blockers =
-            [Some(crossing.link), input].into_iter().filter_map(|it| self.inputs.get(&it?)?.blocker);
+            [Some(crossing.buffer()), input].into_iter().filter_map(|it| self.inputs.get(&it?)?.blocker);
         message.is_some() && blockers.any(|blocker| (blocker.root, blocker.own) == (root, message))
     }
 
     fn root_at_output(&self, crossing: &Crossing, ready: Time, network: &Network) -> Option<Root> {
-        let own = |reason| Root { link: crossing.link, reason };
         if crossing.start <= ready {
             return None;
         } else if crossing.full_since <= ready {
-            return Some(own(if crossing.is_replaying { Reason::Corrupting } else { Reason::Congested }));
+            return Some(crossing.as_root());
+        } else if let Some((_, root)) = crossing.taken.filter(|&(until, _)| until > ready) {
+            return Some(root);
         } else if crossing.released_at <= ready {
             return None;
         }
@@ -258,12 +279,12 @@ impl Links {
         let pool = network.router.unassured(design);
         let lacking =
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
-        let blocker = self.inputs.get(&crossing.link).and_then(|input| input.blocker);
-        match blocker.filter(|blocker| blocker.wait > design.bandwidth.time_for(Bytes(lacking.into()))) {
-            Some(blocker) if lacking == 0 || blocker.left.saturating_add(blocker.wait) >= ready => {
+        let blocker = self.inputs.get(&crossing.buffer()).and_then(|input| input.blocker);
+        match blocker.filter(|blocker| blocker.stay > design.bandwidth.time_for(Bytes(lacking.into()))) {
+            Some(blocker) if lacking == 0 || blocker.left.saturating_add(blocker.stay) >= ready => {
                 Some(blocker.root)
             }
-            _ => (lacking > 0).then(|| own(Reason::ShortOfCredit)),
+            _ => (lacking > 0).then_some(Root { link: crossing.link, reason: Reason::ShortOfCredit }),
         }
     }
 }

@@ -6,6 +6,7 @@ use warpsim_model::Time;
 
 use super::back_pressure::Root;
 use super::crossing::LinkId;
+use super::flight::Hop;
 use crate::ids::EntryId;
 
 /// Any link has a queue now and then. It is in trouble while more than so many packets wait for it, on average.
@@ -110,9 +111,11 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub fn note_wait(&mut self, root: Root, wait: Time, is_own: bool) {
-        self.is_hindered |= !is_own;
-        add(&mut self.waits, root, wait.0);
+    pub fn note_waits(&mut self, hops: &[Hop]) {
+        for (hop, root) in hops.iter().filter_map(|hop| Some((hop, hop.root?))) {
+            self.is_hindered |= !hop.is_own_wait;
+            add(&mut self.waits, root, (hop.start - hop.ready).0);
+        }
     }
 
     pub fn note_loss(&mut self, root: Root, time: Time) {
@@ -143,7 +146,7 @@ impl Evidence {
     }
 }
 
-fn add<K: PartialEq, const N: usize>(sums: &mut SmallVec<[(K, u64); N]>, key: K, amount: u64) {
+pub fn add<K: PartialEq, const N: usize>(sums: &mut SmallVec<[(K, u64); N]>, key: K, amount: u64) {
     match sums.iter_mut().find(|(known, _)| *known == key) {
         Some((_, sum)) => *sum = sum.saturating_add(amount),
         None => sums.push((key, amount)),

@@ -2,19 +2,32 @@
 
 use warpsim_model::{LpId, Time};
 
+use super::back_pressure::{Reason, Root};
 use crate::Network;
 use crate::event::Event;
 use crate::fabric::{Cargo, Carrier};
-use crate::ids::{EndpointId, PortId};
+use crate::ids::{Channel, EndpointId, PortId};
 use crate::layout::placement::Node;
 use crate::link_layer::link::LinkKind;
+use crate::reduction::TreeId;
 use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.
 pub type LinkId = (LpId, PortId);
 
+/// The buffer at the far end of a link. Only those of flits are told apart by their channels.
+pub type BufferId = (LinkId, Channel);
+
 /// A message's source, and the sequence number of its first packet.
 pub type MessageId = (EndpointId, u32);
+
+/// What a packet is part of.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Owner {
+    Message(MessageId),
+    /// With its tag.
+    Reduction(TreeId, u32),
+}
 
 /// A link with all that is fixed about it.
 #[derive(Clone, Copy)]
@@ -59,6 +72,7 @@ impl Cargo {
 pub struct Crossing {
     pub link: LinkId,
     pub kind: LinkKind,
+    pub channel: Channel,
     /// When its first bit and its last bit left.
     pub start: Time,
     pub end: Time,
@@ -69,6 +83,22 @@ pub struct Crossing {
     pub shared_until: Time,
     /// Whether replays have taken so much of the link's time that it would not have been full without them.
     pub is_replaying: bool,
+    /// For a head flit: until when another packet had its channel, and what held that one up.
+    pub taken: Option<(Time, Root)>,
+}
+
+impl Crossing {
+    pub fn buffer(&self) -> BufferId {
+        (self.link, self.channel)
+    }
+
+    /// The root of a wait for nothing but this link.
+    pub fn as_root(&self) -> Root {
+        Root {
+            link: self.link,
+            reason: if self.is_replaying { Reason::Corrupting } else { Reason::Congested },
+        }
+    }
 }
 
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.

@@ -221,8 +221,12 @@ impl Tracer<'_> {
     fn message(&self, source: EndpointId, latency: Time, journey: &Journey) -> Message {
         let manifest = journey.manifest;
         let hops = journey.hops.iter().enumerate().map(|(number, hop)| {
-            let (ready, held) =
-                if number == 0 { (manifest.created, journey.held) } else { (hop.ready, Held::default()) };
+            // A reduction's packet may have left another rank before this one joined.
+            let (ready, held) = if number == 0 {
+                (manifest.created.min(hop.start), journey.held)
+            } else {
+                (hop.ready, Held::default())
+            };
             let wait_ps = (hop.start - ready).0;
             // At the source the wait is the whole message's, and the root only that of its last packet.
             let behind = hop.root.filter(|_| held.in_all.0 <= wait_ps / 2).map(|root| self.culprit(root));

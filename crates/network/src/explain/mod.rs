@@ -1,6 +1,6 @@
 //! `warpsim explain`: where messages waited, and which links are to blame. `docs/explain.md` gives the rules.
 //!
-//! A [`Tracer`] watches the events of a replay from outside, so no handler knows of it and no run pays for it.
+//! A [`Tracer`] watches the events of a replay from outside, with the few observations that only it needs.
 //! Each part of the network has one. A packet's record travels with it from tracer to tracer, and back to its source.
 
 mod back_pressure;
@@ -8,7 +8,9 @@ mod blame;
 mod crossing;
 mod findings;
 mod flight;
+mod flits;
 mod perfetto;
+mod reductions;
 mod text;
 mod tracer;
 

@@ -12,13 +12,16 @@ use warpsim_model::{LpId, Time, touch};
 
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
-use super::crossing::{LinkId, MessageId};
+use super::crossing::{BufferId, Crossing, MessageId, Owner, departure};
 use super::flight::{Fate, Flight, Held, Hop, Journey, OpenMessage};
+use super::flits::{Flit, Flits};
+use super::reductions::{RankId, Reductions, Trail};
 use crate::design::idle_latency::{self, Stage};
-use crate::event::{Announcement, Event};
+use crate::event::{Announcement, Event, Manifest};
 use crate::fabric::{AnySignal, Cargo, Carrier};
-use crate::ids::EndpointId;
+use crate::ids::{Channel, EndpointId, EntryId};
 use crate::layout::placement::Node;
+use crate::reduction::PieceId;
 use crate::report::{DropSite, Observation, Transmission};
 use crate::{Network, with_model};
 
@@ -34,6 +37,8 @@ pub struct Tracer<'a> {
     pub(super) links: Links,
     pub(super) accounts: Accounts,
     flights: HashMap<Transmission, Box<Flight>>,
+    pub(super) flits: Flits,
+    pub(super) reductions: Reductions,
     /// The records of packets that have ended, to be used again.
     #[expect(clippy::vec_box, reason = "it saves allocations")]
     spare: Vec<Box<Flight>>,
@@ -46,13 +51,19 @@ pub struct Tracer<'a> {
 /// What one tracer tells another.
 pub struct Note(News);
 
-enum News {
+pub(super) enum News {
     /// A packet is on a link to one of its LPs.
     Approaching(Transmission, Box<Flight>),
+    Flit((LpId, Transmission), Flit),
+    Piece((LpId, PieceId), Box<Trail>),
     /// A packet from one of its endpoints is at the end of its way.
     Ended(Box<Flight>),
+    /// The head of one is lost, while its record is still with its tail.
+    HeadLost(Transmission, Root, Time),
+    /// A packet that one of its ranks needs is lost for good.
+    ReductionFailed(RankId, Root, Time),
     /// What holds up the buffer at the far end of one of its links.
-    Blocked(LinkId, Blocker),
+    Blocked(BufferId, Blocker),
     /// One of its links is to blame for something.
     Blamed(Root, Charge),
 }
@@ -68,6 +79,8 @@ impl<'a> Tracer<'a> {
             links: Links::default(),
             accounts: Accounts::default(),
             flights: HashMap::default(),
+            flits: Flits::default(),
+            reductions: Reductions::default(),
             spare: Vec::new(),
             slowest: BTreeMap::new(),
             wanted: slowest,
@@ -95,22 +108,29 @@ impl<'a> Tracer<'a> {
                 self.open_at(source).insert(manifest.first, message);
             }
         }
-        for sent in sends {
-            if let Some(cargo) = Cargo::of(&sent.event, self.network) {
-                self.on_send(
-                    event.map_or_else(
-                        || with_model!(self.network, |model| sent.key.sender(model)),
-                        |event| event.to,
-                    ),
-                    &sent.map(drop),
-                    cargo,
-                );
+        let network = self.network;
+        let sender = |sent: &Envelope<_>| with_model!(network, |model| sent.key.sender(model));
+        let Some(here) = event.map(|event| event.to).or_else(|| sends.first().map(sender)) else { return };
+        if !network.router.is_wormhole {
+            for sent in sends {
+                if let Some(cargo) = Cargo::of(&sent.event, network) {
+                    self.on_send(here, &sent.map(drop), cargo);
+                }
             }
         }
         for observation in seen {
-            if let (Some(event), &Observation::Lost { packet, time, site }) = (event, observation) {
-                self.on_drop(event.to, packet, time, site);
+            match *observation {
+                Observation::Lost { packet, time, site } => self.on_drop(here, packet, time, site),
+                Observation::FlitSent(flit) => self.on_flit(here, flit),
+                _ => {}
             }
+        }
+        if let Some(Envelope { key, event: Event::Reduction(signal), .. }) = event {
+            let result = sends.iter().find_map(|sent| match sent.event {
+                Event::Reduced(manifest) => Some(manifest),
+                _ => None,
+            });
+            self.on_reduction((here, key.time()), *signal, result, seen);
         }
     }
 
@@ -138,6 +158,10 @@ impl<'a> Tracer<'a> {
     fn hear(&mut self, news: News) {
         match news {
             News::Approaching(packet, flight) => _ = self.flights.insert(packet, flight),
+            News::Flit(place, flit) => self.flits.expect(place, flit),
+            News::Piece(place, trail) => self.reductions.expect(place, trail),
+            News::HeadLost(packet, root, time) => self.on_lost_head(packet, root, time),
+            News::ReductionFailed(rank, root, time) => self.reductions.fail(rank, root, time),
             News::Ended(flight) => {
                 self.on_end(&flight);
                 self.spare.push(flight);
@@ -148,11 +172,11 @@ impl<'a> Tracer<'a> {
     }
 
     #[inline]
-    fn tell(&mut self, lp: LpId, news: News) {
+    pub(super) fn tell(&mut self, lp: LpId, news: News) {
         if self.lps.contains(&lp.0) { self.hear(news) } else { self.outbox.push((lp, Note(news))) }
     }
 
-    fn node(&self, lp: LpId) -> Node {
+    pub(super) fn node(&self, lp: LpId) -> Node {
         self.nodes[(lp.0 - self.lps.start) as usize]
     }
 
@@ -191,22 +215,31 @@ impl<'a> Tracer<'a> {
         }
     }
 
+    /// At a packet's source: its message, unless that is over.
+    pub(super) fn message_of(&mut self, packet: Transmission) -> Option<(MessageId, &mut OpenMessage)> {
+        let (&first, message) = self.open_at(packet.source).range_mut(..=packet.sequence).next_back()?;
+        (u64::from(packet.sequence - first) < message.packets).then_some(((packet.source, first), message))
+    }
+
     /// Takes out the record of a packet that is `here`. At its source that begins it, unless the packet is a retry that has
     /// outlived its message. The message's next packet is ready when this one has `left`.
-    fn take_flight(&mut self, here: LpId, packet: Transmission, left: Option<Time>) -> Option<Box<Flight>> {
+    pub(super) fn take_flight(
+        &mut self,
+        here: LpId,
+        packet: Transmission,
+        left: Option<Time>,
+    ) -> Option<Box<Flight>> {
         if self.node(here) != Node::Endpoint(packet.source) {
             return self.flights.remove(&packet);
         }
-        let transport = &self.network.transport;
-        let (&first, message) = self.open_at(packet.source).range_mut(..=packet.sequence).next_back()?;
-        let message = Some(message).filter(|message| u64::from(packet.sequence - first) < message.packets)?;
+        let network = self.network;
+        let ((_, first), message) = self.message_of(packet)?;
         let OpenMessage { ready, manifest, held, .. } = *message;
         let number = u64::from(packet.sequence - first);
         let is_retry = number < message.sent;
         message.sent = message.sent.max(number + 1);
         message.ready = left.unwrap_or(ready);
-        let load = (manifest.entry, transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32));
-        let (fate, hops) = (Fate::Uneventful, SmallVec::new());
+        let (load, fate, hops) = (load_of(manifest, network), Fate::Uneventful, SmallVec::new());
         let new = Flight { packet, message: first, load, ready, is_retry, held, fate, hops };
         let Some(mut flight) = self.spare.pop() else { return Some(Box::new(new)) };
         *flight = new;
@@ -222,45 +255,80 @@ impl<'a> Tracer<'a> {
                 .and_then(|it| self.flights.get_mut(&it))
                 .map_or((), |flight| flight.ready = arrival);
         }
-        let message = cargo.data.and_then(|it| Some((it.source, self.flights.get(&it)?.message)));
-        let crossing = self.links.book((here, sent), (&cargo, message), self.network);
+        let (network, bytes) = (self.network, cargo.bytes);
+        let owner =
+            cargo.data.and_then(|it| Some(Owner::Message((it.source, self.flights.get(&it)?.message))));
+        let far_end = network.placement.input(sent.to, cargo.input, &*network.topology);
+        let times = |kind, to_router| departure(bytes, arrival, kind, network, to_router);
+        let crossing = self.links.book((here, far_end), times, owner, network);
         // Of a trimmed packet, only the switch that trims it still has the record.
         let Some(packet) = cargo.data else { return };
         let Some(mut flight) = self.take_flight(here, packet, Some(crossing.end)) else { return };
-        let (link, start) = (crossing.link, crossing.start);
         if cargo.is_trimmed {
-            return self.lose(flight, Root { link, reason: Reason::Congested }, start);
+            return self.lose(
+                flight,
+                Root { link: crossing.link, reason: Reason::Congested },
+                crossing.start,
+            );
         }
-        let (ready, input) = (flight.ready.min(start), flight.hops.last().map(|hop| hop.link));
-        let message = Some((packet.source, flight.message));
-        let (root, blocker) = match input {
-            // Its sender was not trying to send it all that time, however busy the link was.
-            None if flight.is_retry => (None, None),
-            _ => self.links.root_of_wait(&crossing, ready, (input, message), self.network),
+        let input = flight.hops.last().map(|hop| (hop.link, Channel(0)));
+        let root = match input {
+            None => self.root_at_source(&mut flight, &crossing),
+            Some(_) => self.root_of_wait(&crossing, flight.ready.min(crossing.start), (input, owner)),
         };
-        if input.is_none() && root.is_none() && start > ready {
-            self.note_held(&mut flight, start - ready);
+        self.cross((flight, bytes), &crossing, (root, input), (sent.to, arrival));
+    }
+
+    pub(super) fn root_at_source(&mut self, flight: &mut Flight, crossing: &Crossing) -> Option<Root> {
+        // A retry's sender was not trying to send it all that time, however busy the link was.
+        let root = self.root_of_wait(crossing, flight.ready, (None, None)).filter(|_| !flight.is_retry);
+        if root.is_none() && crossing.start > flight.ready {
+            self.note_held(flight, crossing.start - flight.ready);
         }
-        if let Some((input, blocker)) = input.zip(blocker).filter(|(input, _)| !self.lps.contains(&input.0.0))
+        root
+    }
+
+    #[inline]
+    pub(super) fn root_of_wait(
+        &mut self,
+        crossing: &Crossing,
+        ready: Time,
+        origin @ (input, _): (Option<BufferId>, Option<Owner>),
+    ) -> Option<Root> {
+        let (root, blocker) = self.links.root_of_wait(crossing, ready, origin, self.network);
+        if let Some((input @ ((sender, _), _), blocker)) = input.zip(blocker)
+            && !self.lps.contains(&sender.0)
         {
-            self.tell(input.0, News::Blocked(input, blocker));
+            self.tell(sender, News::Blocked(input, blocker));
         }
+        root
+    }
+
+    /// Notes a packet's wait for a link, and passes its record on to the `next` LP.
+    #[inline]
+    pub(super) fn cross(
+        &mut self,
+        (mut flight, bytes): (Box<Flight>, u32),
+        crossing: &Crossing,
+        (root, input): (Option<Root>, Option<BufferId>),
+        (next, arrival): (LpId, Time),
+    ) {
+        let (&Crossing { link, start, .. }, packet) = (crossing, flight.packet);
+        let (ready, message) =
+            (flight.ready.min(start), Some(Owner::Message((packet.source, flight.message))));
         match root {
             Some(root) if root.link == link => {
-                self.accounts
-                    .entry(root)
-                    .or_default()
-                    .note_wait((flight.load.0, cargo.bytes), [ready, start]);
+                self.accounts.entry(root).or_default().note_wait((flight.load.0, bytes), [ready, start]);
             }
             Some(root) => self.tell(root.link.0, News::Blamed(root, Charge::Victim(link))),
             None => {}
         }
         let is_own_wait = root.is_some_and(|root| {
-            self.links.is_own_wait(root, &crossing, ready, (input, message), self.network)
+            self.links.is_own_wait(root, crossing, ready, (input, message), self.network)
         });
         flight.hops.push(Hop { link, kind: crossing.kind, ready, start, root, is_own_wait });
         flight.ready = arrival;
-        self.tell(sent.to, News::Approaching(packet, flight));
+        self.tell(next, News::Approaching(packet, flight));
     }
 
     fn note_held(&mut self, flight: &mut Flight, wait: Time) {
@@ -275,17 +343,34 @@ impl<'a> Tracer<'a> {
 
     #[cold]
     fn on_drop(&mut self, here: LpId, packet: Transmission, time: Time, site: DropSite) {
-        let Some(flight) = self.take_flight(here, packet, None) else { return };
         let network = self.network;
+        let flight = if network.router.is_wormhole { None } else { self.take_flight(here, packet, None) };
         let mut to = |lp, port| self.links.enter(here, (lp, port), network);
-        let (link, reason) = match (site, flight.hops.last()) {
-            (DropSite::Link(lp, port), _) if network.is_out((lp, port), time) => (to(lp, port), Reason::Down),
-            (DropSite::Link(lp, port), _) => (to(lp, port), Reason::Corrupting),
-            (DropSite::Queue(lp, port), _) => (to(lp, port), Reason::Congested),
-            (DropSite::NoPath, Some(hop)) => (hop.link, Reason::NoPath),
-            (DropSite::NoPath, None) => return,
+        let (link, reason) = match site {
+            DropSite::Link(lp, port) => (to(lp, port), Reason::of_loss((lp, port), time, network)),
+            DropSite::Queue(lp, port) => (to(lp, port), Reason::Congested),
+            DropSite::NoPath => {
+                let input = flight.as_ref().and_then(|flight| Some(flight.hops.last()?.link));
+                let Some(link) = input.or_else(|| Some(self.flits.discard((here, packet))?.0)) else {
+                    return;
+                };
+                (link, Reason::NoPath)
+            }
         };
-        self.lose(flight, Root { link, reason }, time);
+        let root = Root { link, reason };
+        if let Some(flight) = flight {
+            self.lose(flight, root, time);
+        } else if network.router.is_wormhole {
+            self.tell(network.placement.endpoint_lp(packet.source), News::HeadLost(packet, root, time));
+        }
+    }
+
+    fn on_lost_head(&mut self, packet: Transmission, root: Root, time: Time) {
+        let Some((_, &mut OpenMessage { manifest, ref mut evidence, .. })) = self.message_of(packet) else {
+            return;
+        };
+        evidence.note_loss(root, time);
+        self.tell(root.link.0, News::Blamed(root, Charge::Loss(load_of(manifest, self.network), time)));
     }
 
     fn lose(&mut self, flight: Box<Flight>, root: Root, time: Time) {
@@ -306,9 +391,7 @@ impl<'a> Tracer<'a> {
         else {
             return;
         };
-        for hop in &flight.hops {
-            hop.root.inspect(|&root| evidence.note_wait(root, hop.start - hop.ready, hop.is_own_wait));
-        }
+        evidence.note_waits(&flight.hops);
         match flight.fate {
             Fate::Uneventful if is_mixed => {
                 flight.hops.iter().for_each(|hop| *crossings.entry(hop.link).or_default() += 1);
@@ -324,11 +407,21 @@ impl<'a> Tracer<'a> {
         let delay = (now - message.manifest.created).saturating_sub(self.time_alone(&message, &last.hops));
         let OpenMessage { manifest, evidence, .. } = message;
         let (lost, root) = (evidence.lost, self.charge(evidence, delay, now, true));
-        let rank = (Reverse(now - manifest.created), (last.packet.source, last.message));
+        let journey =
+            || Journey { destination, manifest, hops: last.hops.to_vec(), held: last.held, lost, root };
+        self.keep_if_slow(now - manifest.created, (last.packet.source, last.message), journey);
+    }
+
+    pub(super) fn keep_if_slow(
+        &mut self,
+        latency: Time,
+        message: MessageId,
+        journey: impl FnOnce() -> Journey,
+    ) {
+        let rank = (Reverse(latency), message);
         if self.slowest.len() < self.wanted || self.slowest.last_key_value().is_some_and(|(&it, _)| rank < it)
         {
-            let (hops, held) = (last.hops.to_vec(), last.held);
-            self.slowest.insert(rank, Journey { destination, manifest, hops, held, lost, root });
+            self.slowest.insert(rank, journey());
             self.keep_only_the_slowest();
         }
     }
@@ -350,7 +443,13 @@ impl<'a> Tracer<'a> {
         idle_latency::within_window(stages, (ahead, bytes), network).saturating_add(work + handshake)
     }
 
-    fn charge(&mut self, evidence: Evidence, delay: Time, end: Time, arrived: bool) -> Option<Root> {
+    pub(super) fn charge(
+        &mut self,
+        evidence: Evidence,
+        delay: Time,
+        end: Time,
+        arrived: bool,
+    ) -> Option<Root> {
         evidence.share_out(delay, end, |root, delay| {
             self.tell(root.link.0, News::Blamed(root, Charge::Message { delay, arrived }));
         })
@@ -370,6 +469,7 @@ impl<'a> Tracer<'a> {
         self.links.join(next.links);
         self.accounts.extend(next.accounts);
         self.flights.extend(next.flights);
+        self.reductions.join(next.reductions);
         self.slowest.extend(next.slowest);
         self.keep_only_the_slowest();
         self
@@ -380,11 +480,19 @@ impl<'a> Tracer<'a> {
         let mut stuck = Vec::from_iter(self.flights.drain().map(|(_, flight)| flight));
         stuck.sort_by_key(|flight| (flight.packet.source, flight.packet.sequence, flight.packet.sent));
         stuck.iter().for_each(|flight| self.on_end(flight));
-        let open = Vec::from_iter(std::mem::take(&mut self.open).into_iter().flat_map(BTreeMap::into_values));
+        let messages = std::mem::take(&mut self.open).into_iter().flat_map(BTreeMap::into_values);
+        let open = Vec::from_iter(
+            messages.map(|it| (it.manifest.created, it.evidence)).chain(self.reductions.close()),
+        );
         let count = open.len();
-        for OpenMessage { manifest, evidence, .. } in open {
-            self.charge(evidence, end.saturating_sub(manifest.created), end, false);
+        for (created, evidence) in open {
+            self.charge(evidence, end.saturating_sub(created), end, false);
         }
         count
     }
+}
+
+/// A message's traffic entry, and the size of its first packet on the wire.
+fn load_of(manifest: Manifest, Network { transport, .. }: &Network) -> (EntryId, u32) {
+    (manifest.entry, transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32))
 }

@@ -14,7 +14,7 @@ use crate::containers::portable_map::PortableMap;
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::link_layer::link_end::{Far, Loan};
-use crate::report::Observation;
+use crate::report::{Observation, SentPiece};
 use crate::{AnyNetwork, Context, Network};
 
 /// A device, as far as lanes need it.
@@ -53,6 +53,7 @@ struct Lane {
 
 impl Lanes {
     pub fn send(&mut self, piece: Piece, outlet: &mut Outlet<impl Lender>) {
+        outlet.cx.observe(Observation::PieceQueued(piece.id()));
         let lane = self.0.entry(piece.port, Lane::default);
         lane.waiting.push_back(piece);
         if lane.waiting.len() == 1 {
@@ -99,6 +100,8 @@ impl<D: Lender> Outlet<'_, '_, D> {
         let Loan { end, start, gets_across } = device.lend(piece.port, bytes, network, cx);
         let link = &network.links[end.link];
         let (wait, length) = (start - cx.now(), end.free_at - start);
+        let (id, far_end) = (piece.id(), end.far_end());
+        cx.observe(Observation::PieceSent(SentPiece { id, bytes, far_end, start, gets_across }));
         if gets_across {
             let delay = if end.far == Far::Router { link.delay } else { Time::ZERO };
             let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });

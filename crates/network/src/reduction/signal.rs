@@ -79,3 +79,20 @@ pub struct Piece {
     /// At the device that has it.
     pub port: PortId,
 }
+
+/// What tells a [`Piece`] from all others that a device sends, or from all that it gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Portable)]
+pub struct PieceId {
+    pub tree: TreeId,
+    pub tag: u32,
+    pub index: u32,
+    pub rank: u32,
+    pub port: PortId,
+}
+
+impl Piece {
+    pub fn id(self) -> PieceId {
+        let Self { tree, tag, index, rank, port, .. } = self;
+        PieceId { tree, tag, index, rank, port }
+    }
+}

@@ -1,6 +1,7 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
 mod arrival;
+mod backlog;
 pub mod bottleneck;
 pub mod cost;
 mod credits;
@@ -21,6 +22,7 @@ mod steadiness;
 pub mod summary;
 pub mod tables;
 pub mod totals;
+mod traced;
 mod trend;
 mod utilisation;
 mod warnings;
@@ -32,12 +34,14 @@ use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 pub use self::deadlock::Buffer;
 use self::quarters::Quarters;
 pub use self::stall::{SenderStalls, WindowStall};
+pub use self::traced::{SentFlit, SentPiece};
 use self::window::Window;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::link_layer::link::LinkKind;
 use crate::packet::Leg;
 use crate::probe::readings::Sample;
+use crate::reduction::PieceId;
 use crate::scenario::keys::Keys;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern, Scope};
@@ -160,6 +164,10 @@ pub enum Observation {
         time: Time,
         site: DropSite,
     },
+    /// Nor do these three.
+    FlitSent(SentFlit),
+    PieceQueued(PieceId),
+    PieceSent(SentPiece),
     /// A link has sent a corrupted packet of any kind again, and lost so much time by it.
     Replayed {
         far_end: (LpId, PortId),

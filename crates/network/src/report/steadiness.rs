@@ -3,12 +3,13 @@
 //! Only streams have a steady state. A collective or a trace is a finite job, and its whole course is what counts.
 //! But a timed list of messages, or a service's requests, can come faster than they are served.
 
+use std::ops::Range;
+
 use warpsim_model::{Time, Warning};
 
+use super::backlog::Allowance;
 use super::link_load::{LinkAtLimit, link_in_doubt};
-use super::saturation::{
-    Growth, Saturation, growth_beside_a_job, growth_in_a_server, is_filling_wires, is_short,
-};
+use super::saturation::{Growth, Saturation, growth_beside_a_job, is_filling_wires, is_short};
 use super::totals::{Messages, Totals};
 use super::trend::LEAST_GROWTH;
 use super::window::Window;
@@ -34,21 +35,56 @@ pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
-    let others = [slower_beside_a_job, slower_in_a_server, growing_waits];
+    let others = [slower_beside_a_job, growing_waits, standing_backlog];
     Some(Warning {
         code: "not_steady",
         text: text.or_else(|| others.iter().find_map(|find| find(totals, network)))?,
     })
 }
 
-fn slower_in_a_server(totals: &Totals, network: &Network) -> Option<String> {
-    let text = Stream::lasting(totals, network).find_map(|stream @ Stream { entry, messages, .. }| {
-        let [first, last] = growth_in_a_server(entry, messages, totals, network)?.map(roughly);
-        Some(stream.near_the_limit(&format!(
-            "the slowest messages of {entry:?} took {first} in its first quarter and {last} in its last, perhaps at a scale-up port"
-        )))
-    });
-    text.filter(|_| Saturation::find(totals, network).is_none())
+fn standing_backlog(totals: &Totals, network: &Network) -> Option<String> {
+    if totals.backlogs.is_empty() || Saturation::find(totals, network).is_some() {
+        return None;
+    }
+    let (recording, changes) = (&network.recording, changes(network));
+    totals.backlogs.iter().find_map(|(&entry, backlog)| {
+        let (load, age) =
+            (network.traffic[entry.index()].offered_load(), |time| recording.since_beginning(entry, time));
+        let end = age(recording.window.end().min(load.map_or(Time::MAX, |load| load.period.end)));
+        let period = backlog.period().map(|all| all.start..all.end.min(end))?;
+        let period = without_changes(period, changes.iter().copied().map(age))
+            .filter(|period| period.end > age(recording.window.from()))?;
+        let has_lost = totals.series.sum.dropped > 0 && network.may_have_lost_packets(Time::MAX);
+        let allowance = Allowance {
+            picoseconds_a_byte: 8e12 / network.injection_bandwidth.0 as f64,
+            timeout: if has_lost { network.timeout() } else { Time::ZERO },
+        };
+        let [first, last] = backlog.growth(period, &allowance)?.map(roughly);
+        let sign = format!(
+            "{entry:?} had a backlog that did not clear: its slowest messages took {first} at first and {last} in the end"
+        );
+        Some(match load {
+            Some(load) => Stream { entry, load, messages: &totals.entries[&entry], totals, network }.near_the_limit(&sign),
+            None => format!("Messages came faster than they were served, so {sign}. Its latencies therefore depend on how many there are."),
+        })
+    })
+}
+
+/// The times at which the scenario itself may raise latencies to another level, in order.
+fn changes(network: &Network) -> Vec<Time> {
+    let outages = network.outages().flat_map(|(.., outages)| outages);
+    let mut times = Vec::from_iter(outages.flat_map(|outage| [outage.start, outage.end]));
+    times.extend(network.traffic.iter().map(|pattern| pattern.volume().start));
+    times.sort_unstable();
+    times.dedup();
+    times
+}
+
+/// The part of a `period` between two `changes`, if one is over half of it.
+fn without_changes(period: Range<Time>, changes: impl Iterator<Item = Time>) -> Option<Range<Time>> {
+    let (ends, mut start) = (changes.filter(|time| period.contains(time)).chain([period.end]), period.start);
+    let length = |times: &Range<Time>| times.end.saturating_sub(times.start).0;
+    ends.map(|end| std::mem::replace(&mut start, end)..end).find(|part| length(part) > length(&period) / 2)
 }
 
 fn growing_waits(totals: &Totals, network: &Network) -> Option<String> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use warpsim_model::{Bytes, Distribution, Keyed, Max, Output, SeriesTable, Sum, Time, Upcoming, statistics};
 
 use super::arrival::{self, Arrival};
+use super::backlog::BacklogTally;
 use super::bottleneck::BottleneckTally;
 use super::credits::AuditTally;
 use super::deadlock::WaitTally;
@@ -65,6 +66,8 @@ statistics! {
         pub(super) patterns: Keyed<EntryId, traffic::Tally>,
         /// Of the messages of each timed list, and of each kind of wait that a pattern measures for itself.
         pub(super) trends: Keyed<(EntryId, Option<u8>), TrendTally>,
+        /// Of each stream and each timed list.
+        pub(super) backlogs: Keyed<EntryId, BacklogTally>,
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
         pub(super) window_stalls: StallTally,
@@ -215,7 +218,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
-        Observation::Lost { .. } => {}
+        Observation::Lost { .. }
+        | Observation::FlitSent(_)
+        | Observation::PieceQueued(_)
+        | Observation::PieceSent(_) => {}
         Observation::ControlDropped => totals.control_dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Replayed { .. } => totals.link_replays += 1,
@@ -254,12 +260,15 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 messages.bytes_under_way += message.size.0 + headers;
             }
             // An overload's queues grow from the traffic's beginning, wherever the window does begin.
-            if quarters.period().is_empty()
-                && message.created < recording.window.end()
-                && network.traffic[message.entry.index()].is_timed()
-            {
-                let time = recording.since_beginning(message.entry, message.created);
+            let (pattern, time) = (
+                &network.traffic[message.entry.index()],
+                recording.since_beginning(message.entry, message.created),
+            );
+            if pattern.is_timed() && message.created < recording.window.end() {
                 totals.trends.at((message.entry, None)).add(time, message.size.0, latency);
+            }
+            if pattern.is_timed() || pattern.offered_load().is_some() {
+                totals.backlogs.at(message.entry).add(time, message.size, latency);
             }
             if recording.messages && network.nic.is_none() {
                 records::record_message(&message, Time::MAX, network, output);

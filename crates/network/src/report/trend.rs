@@ -5,7 +5,7 @@
 use warpsim_model::{Keyed, Max, Sum, Time, statistics};
 
 /// Fewer waits show no trend.
-const FEWEST: f64 = 100.0;
+pub const FEWEST: f64 = 100.0;
 /// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of
 /// the time that passes.
 pub const LEAST_GROWTH: f64 = 0.01;
@@ -16,11 +16,11 @@ const DEVIATIONS: f64 = 5.0;
 /// A queue that is not overloaded may gain so many standard deviations of a random walk, in one busy period.
 const WALKS: f64 = 2.0;
 /// Waits that grow faster than this are those of a burst, which is meant to come all at once.
-const STEEPEST: f64 = 20.0;
+pub const STEEPEST: f64 = 20.0;
 /// But what goes on for so many times the quickest one's latency is no burst.
 const LONGEST_BURST: f64 = 100.0;
 /// A few waits that begin long after the rest would flatten the line, so up to this share may be left out.
-const STRAGGLERS: f64 = 0.1;
+pub const STRAGGLERS: f64 = 0.1;
 
 /// What is known of each wait. Times are in whole nanoseconds.
 const ONE: usize = 0;

@@ -5,13 +5,13 @@ use crate::study::{Outcome, STEADY, Study};
 
 /// The path's own latency does not grow, so an overload's tail never quite doubles.
 const DOUBLING: f64 = 1.8;
+/// A tail that grows by less than this has settled.
+const LEVEL: f64 = 1.25;
 
 fn has_warning(run: &Outcome) -> bool {
     run.warns_of("saturated") || run.warns_of("not_steady")
 }
 
-/// Of the first thousand seeds, five break it. One is 105, the first expected failure below. In 474, 499, 502 and 766 the
-/// tail is still short in the first run and then far more than doubles, as in the second.
 #[test]
 fn a_tail_that_doubles_in_twice_the_run_has_a_warning() {
     check(|fabric| {
@@ -25,15 +25,16 @@ fn a_tail_that_doubles_in_twice_the_run_has_a_warning() {
         let load = fabric.number(10..=100) as f64 / 100.0 / senders as f64;
         let (size, messages) = (fabric.pick(&[1000, 4096, 12_000]), fabric.pick(&[100, 300, 600]));
         let entry = format!("kind = {kind}, load = {load:?}, size = '{size}B'");
-        let run = |times: u32| {
-            let run = fabric.run("", &[format!("{entry}, messages = {}", times * messages)]);
+        let run = |times: f64| {
+            let run = fabric.run("", &[format!("{entry}, messages = {}", times * f64::from(messages))]);
             let tail = run.json["message_latency_ps"]["p99"].as_f64().unwrap_or(0.0);
             (tail, has_warning(&run))
         };
-        let [(first, is_warned), (second, is_still_warned)] = [1, 2].map(run);
-        // One burst can double a short run's tail by chance. An overload goes on doubling it.
-        let doubles = || second > DOUBLING * first && run(4).0 > DOUBLING * second;
-        (!(is_warned && is_still_warned) && doubles())
+        let [(first, is_warned), (second, is_still_warned)] = [1.0, 2.0].map(run);
+        // One burst can double a short run's tail by chance, and an overload can set in only after the first run has ended.
+        let levels_off = || run(8.0).0 < LEVEL * second;
+        let had_begun = || first > DOUBLING * run(0.25).0;
+        (second > DOUBLING * first && (!is_still_warned || !is_warned && had_begun()) && !levels_off())
             .then(|| format!("no warning at {first} or {second} ps, for {entry}, messages = {messages}"))
     });
 }
@@ -56,17 +57,13 @@ fn assert_long_tail_has_warning(keys: &str, latencies: &[u32], load: f64, messag
     assert!(growth < DOUBLING || has_warning(&short), "no warning of {growth} times the tail");
 }
 
-/// Expected to fail: the 99th percentile is 211 µs on a path of 2.4, and the run has no warning.
 #[test]
-#[should_panic(expected = "no warning of")]
 fn an_overload_of_a_ring_of_fifo_routers_has_a_warning() {
     let keys = "seed = 105\nrouter = { buffer = '256KiB', queueing = 'fifo' }";
     assert_long_tail_has_warning(keys, &[502, 143, 222, 583, 72, 362, 469, 352], 0.84, 600);
 }
 
-/// Expected to fail: it has none, probably since `saturated` needs queues that grow in each quarter of the window.
 #[test]
-#[should_panic(expected = "no warning of")]
 fn an_overload_that_sets_in_late_under_dcqcn_has_a_warning() {
     let keys = "seed = 766\nrouter.kind = 'ethernet'\ntransport.kind = 'roce'";
     assert_long_tail_has_warning(keys, &[577, 360, 281, 438, 431, 546, 417, 320, 183, 445], 0.75, 600);

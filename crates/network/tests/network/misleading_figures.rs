@@ -1,5 +1,7 @@
 //! Warnings go by what was measured, whatever kind of traffic caused it, and reference figures are those of an idle network.
 
+use warpsim_model::{Random, Time};
+
 use crate::study::{Outcome, Study, UNRELIABLE, assert_near, ethernet, mesh, switch};
 
 const AT_ONCE: &str = "arrivals = 'together', messages = 1";
@@ -68,9 +70,7 @@ fn a_stream_that_overloads_one_scale_up_port_has_a_warning() {
     assert!(warns_of_a_hot_scale_up_port(0.46, 8000) && !warns_of_a_hot_scale_up_port(0.3, 8000));
 }
 
-// Expected to fail: the slowest messages must get slower in every quarter, which chance can hide in a short run.
 #[test]
-#[should_panic(expected = "an overload of 15% has no warning")]
 fn a_short_stream_that_overloads_one_scale_up_port_has_a_warning() {
     assert!(warns_of_a_hot_scale_up_port(0.46, 2000), "an overload of 15% has no warning");
 }
@@ -193,4 +193,51 @@ fn an_overload_that_has_drained_before_the_window_has_no_warning() {
     let warm_up = (0..2000).map(|nth| [nth / 4 * 200, 1 + nth % 4, 0, 1200]);
     let measured = (0..100).map(|nth| [1_000_000 + nth * 1000, 1, 0, 1200]);
     assert!(!is_list_unsteady_with("output.measure.from = '1ms'", warm_up.chain(measured)));
+}
+
+/// Of twenty lists in which one message in a hundred is a thousand times as large as the rest: those that have a warning.
+fn unequal_lists_with_a_warning(load: f64) -> usize {
+    let has_warning = |&seed: &u64| {
+        let (mut random, mut time) = (Random::new(seed, 0), 0);
+        let rows = Vec::from_iter((0..2000).map(|_| {
+            time += random.exponential(Time(1000)).0;
+            (time, if random.chance(0.01) { 1_200_000 } else { 1200 })
+        }));
+        let stretch = rows.iter().map(|(_, bytes)| bytes / 12).sum::<u64>() as f64 / load / time as f64;
+        is_list_unsteady(rows.into_iter().map(|(time, bytes)| [(time as f64 * stretch) as u64, 1, 0, bytes]))
+    };
+    (0..20).filter(has_warning).count()
+}
+
+/// The large messages can all come early, and the queue then drains while the list lasts.
+#[test]
+fn most_overloads_by_very_unequal_messages_have_a_warning() {
+    let [carried, overloaded] = [0.6, 1.3].map(unequal_lists_with_a_warning);
+    assert!(
+        carried <= 1 && overloaded >= 14,
+        "{carried} loads that are carried have one, and {overloaded} overloads"
+    );
+}
+
+#[test]
+fn a_list_has_a_warning_though_few_of_its_messages_overload_a_link() {
+    let row = |nth: u64| {
+        if nth.is_multiple_of(40) {
+            [nth * 20, 1, 0, 12_000]
+        } else {
+            [nth * 20, 2 + nth % 15, 17 + nth % 15, 1200]
+        }
+    };
+    assert!(is_list_unsteady((0..8000).map(row)));
+}
+
+#[test]
+fn a_list_whose_later_part_is_heavier_but_is_carried_has_no_warning() {
+    for (senders, bytes) in [(8, 1200), (1, 10_800)] {
+        let round = move |nth: u64| {
+            let (senders, bytes) = if nth < 200 { (1, 1200) } else { (senders, bytes) };
+            (0..3 * senders).map(move |sender| [nth * 1000, 3 + sender, sender % 3, bytes])
+        };
+        assert!(!is_list_unsteady((0..300).flat_map(round)), "{senders} senders");
+    }
 }

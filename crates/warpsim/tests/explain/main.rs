@@ -5,6 +5,7 @@ mod deadline;
 #[path = "../random/dice.rs"]
 #[expect(dead_code, reason = "the random scenarios use the rest")]
 mod dice;
+mod flits_and_reductions;
 mod planted;
 #[path = "../kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
@@ -311,9 +312,7 @@ fn a_slow_link_is_blamed_though_its_packets_wait_only_behind_each_other_in_a_fif
     assert_eq!(first_cause_before_a_slow_endpoint("buffer = '16KiB', queueing = 'fifo'"), "slow");
 }
 
-// Expected to fail: `explain` sees only a packet's head, and takes its flits to follow with no gap.
 #[test]
-#[should_panic(expected = "another link is blamed")]
 fn a_slow_link_is_blamed_for_the_flits_that_it_holds_up() {
     let cause = first_cause_before_a_slow_endpoint("buffer = '1KiB', flit = '32B', virtual_channels = 2");
     assert_eq!(cause, "slow", "another link is blamed");

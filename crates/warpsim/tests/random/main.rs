@@ -226,13 +226,6 @@ fn every_run_can_be_explained() {
     for_each_seed(|trial| {
         let reference = trial.run("sequential", "--sequential");
         let run = trial.explain("sequential");
-        if reference
-            .json("result.json")
-            .is_some_and(|it| it["network"]["reduction"]["trees"].as_u64() > Some(0))
-        {
-            assert!(run.status == Some(2) && run.stderr.contains("switches reduce"), "{}", run.stderr);
-            return "has reductions".into();
-        }
         assert_eq!(run.status, Some(0), "{}", run.stderr);
         let explanation = run.json("explanation.json").unwrap();
         if let Some(bug) = reference.json("diagnostic.json") {
@@ -240,9 +233,17 @@ fn every_run_can_be_explained() {
         }
         for message in explanation["slowest"].as_array().into_iter().flatten() {
             let hops = message["hops"].as_array().unwrap();
-            assert_eq!(hops[0]["endpoint"], message["source"]);
             assert_eq!(hops[hops.len() - 1]["to"], message["destination"]);
             assert!(hops.windows(2).all(|pair| pair[0]["to"] == pair[1]["router"]));
+            // A rank's result from the switches may have come by way of another rank, which joined earlier.
+            if message["source"] == message["destination"] && hops[0]["endpoint"] != message["source"] {
+                assert!(
+                    reference.json("result.json").unwrap()["network"]["reduction"]["trees"].as_u64()
+                        > Some(0)
+                );
+                continue;
+            }
+            assert_eq!(hops[0]["endpoint"], message["source"]);
             let waits = hops.iter().map(|hop| hop["wait_ps"].as_u64().unwrap());
             assert!(waits.sum::<u64>() < message["latency_ps"].as_u64().unwrap());
         }

@@ -5,11 +5,13 @@ use warpsim_model::{Portable, Time};
 
 use crate::credits::signal::Signal;
 use crate::event::Event;
+use crate::fabric::Carrier;
 use crate::ids::Channel;
 use crate::link_layer::link::{Link, Tier};
 use crate::link_layer::loss::drop_packet;
 use crate::link_layer::port::{Buffered, Far, Hop};
 use crate::packet::Packet;
+use crate::report::{Observation, SentFlit};
 use crate::router::ports::Ports;
 use crate::{Context, Network};
 
@@ -64,6 +66,15 @@ impl Worm {
             drop_packet(packet, start, port.drop_site(), network, cx);
             self.is_lost = true;
         }
+        cx.observe(Observation::FlitSent(SentFlit {
+            packet: packet.cargo(network).data,
+            times: [port.free_at - length, port.free_at],
+            far_end: port.far_end(),
+            offset: self.sent - bytes,
+            channel: hop.channel,
+            is_tail: self.sent == hop.bytes,
+            is_lost: self.is_lost,
+        }));
         if self.is_lost {
             return;
         }

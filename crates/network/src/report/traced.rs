@@ -1,0 +1,37 @@
+//! What handlers observe only for `warpsim explain`, since their events do not show it. It counts for nothing in the results.
+
+use warpsim_model::{LpId, Portable, Time};
+
+use super::Transmission;
+use crate::ids::{Channel, PortId};
+use crate::reduction::PieceId;
+
+#[derive(Clone, Copy, Debug, Portable)]
+pub struct SentFlit {
+    /// There is none for an acknowledgement.
+    pub packet: Option<Transmission>,
+    /// When its first bit and its last bit leave.
+    pub times: [Time; 2],
+    pub far_end: (LpId, PortId),
+    /// The bytes of its packet that are ahead of it.
+    pub offset: u32,
+    pub channel: Channel,
+    pub is_tail: bool,
+    pub is_lost: bool,
+}
+
+impl SentFlit {
+    pub fn is_head(&self) -> bool {
+        self.offset == 0
+    }
+}
+
+/// A reduction's packet on one link.
+#[derive(Clone, Copy, Debug, Portable)]
+pub struct SentPiece {
+    pub id: PieceId,
+    pub bytes: u32,
+    pub far_end: (LpId, PortId),
+    pub start: Time,
+    pub gets_across: bool,
+}
