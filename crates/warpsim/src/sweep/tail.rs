@@ -15,6 +15,8 @@ const LONGEST_SHARE: f64 = 0.25;
 const IN_PROPORTION: f64 = 3.0;
 /// A source's messages pass a few queues, which together may hold so many times what one random walk does.
 const WALKS_OF_A_SOURCE: f64 = 2.0;
+/// Where many messages queue, the unluckiest may wait so many times as long as the slowest flow.
+const UNLUCKIEST: f64 = 5.0;
 /// Up to so many flows are too few for their chance delays to cancel out in a usual run.
 const FEW_FLOWS: f64 = 8.0;
 /// A flow at its limit hardly ever waits for less than so many standard deviations of its random walk.
@@ -70,7 +72,10 @@ impl Tails {
     pub fn is_overloaded(&self, error: f64, loses_often: bool) -> Option<bool> {
         let slowest_flow = if loses_often { &self.receivers } else { &self.flows };
         let has_few_overloaded = are_few_overloaded(slowest_flow, error)?;
-        let mut verdicts = vec![Some(has_few_overloaded), grows(&self.messages, error)];
+        let mut verdicts = vec![
+            Some(has_few_overloaded),
+            grows(&self.messages, error).map(|grows| grows && !self.is_bad_luck(error)),
+        ];
         if loses_often {
             // Then the slowest messages are left out, and a whole flow may be among them.
             verdicts.extend([&self.flows, &self.receivers].map(|runs| grows(runs, error)));
@@ -79,6 +84,15 @@ impl Tails {
             return Some(true);
         }
         (!verdicts.contains(&None) && !self.leave_messages_in_doubt(error)).then_some(false)
+    }
+
+    /// Whether the slowest message is only the unluckiest of ever more, which all pass queues that have settled.
+    fn is_bad_luck(&self, error: f64) -> bool {
+        let ([.., early, _, last], [.., early_flow, _, flow]) = (&self.messages[..], &self.flows[..]) else {
+            return false;
+        };
+        last.wait <= (UNLUCKIEST * flow.wait).min(IN_PROPORTION * early.wait)
+            && flow.gain(early_flow, error / 2.0) <= 0.0
     }
 
     /// Whether their slowest messages call for another run, whatever single flows do.

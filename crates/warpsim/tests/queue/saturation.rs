@@ -160,9 +160,8 @@ fn a_services_limit_is_that_after_a_late_fault() {
     assert!(notes.contains("until 100ms") && notes.contains("never repaired"), "{notes}");
 }
 
-/// Expected to fail: the slowest message gets slower with the run's length, though the mean does not, and that counts as an overload.
+/// The slowest message gets slower with the run's length, though the mean does not.
 #[test]
-#[should_panic(expected = "is called saturated")]
 fn a_load_that_leaves_many_slow_ports_some_room_is_carried() {
     // The ports fill at a load of 0.135, since they carry no headers.
     let scenario = "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 128 }
