@@ -237,10 +237,24 @@ fn a_run_has_the_verdict_of_check_however_often_circuits_change() {
     }
 }
 
-/// Expected to fail: the graph would take too much memory, though any three of its routers close a cycle.
+/// Its whole graph would take too much memory, but any three of its routers close a cycle.
 #[test]
-#[should_panic(expected = "there is no verdict")]
 fn a_large_design_with_one_channel_gets_a_verdict() {
     let all_to_all = mesh("[1400]").with("topology.kind = 'hyperx'\nrouting.kind = 'valiant'");
     assert_eq!(is_free(&with_channels(&all_to_all, 1)), false, "there is no verdict");
+}
+
+#[test]
+fn a_cycle_round_a_long_ring_is_found_in_a_torus_that_is_too_large_to_search_whole() {
+    assert_eq!(is_free(&with_channels(&mesh("[200, 200]").with("topology.kind = 'torus'"), 1)), false);
+}
+
+/// Expected to fail: the tables of its paths would take too long to make, so the search does not begin.
+#[test]
+#[should_panic(expected = "there is no verdict")]
+fn a_large_graph_from_a_file_gets_a_verdict() {
+    let ring = String::from_iter((0..17_000).map(|router| format!("{router},{}\n", (router + 1) % 17_000)));
+    let study =
+        Study::new("topology = { kind = 'graph', file = 'ring', endpoints_per_router = 1 }").file(&ring);
+    assert_eq!(is_free(&with_channels(&study, 1)), false, "there is no verdict");
 }

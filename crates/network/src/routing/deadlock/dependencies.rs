@@ -13,12 +13,14 @@ use crate::topology::Previous;
 
 /// 256 MiB.
 const MOST_WORDS: usize = 32 << 20;
+/// A graph that would take more is cut down to the first routers that fit in so many.
+const WORDS_OF_A_PART: usize = MOST_WORDS / 8;
 
 pub struct Dependencies<'a> {
     ports: &'a Ports,
     /// Higher classes share the last.
     channels: usize,
-    /// Where each router's rows begin.
+    /// Where each router's rows begin. The routers beyond these share the first words, which are in no cycle.
     first_word: Vec<usize>,
     words: Vec<AtomicU64>,
 }
@@ -43,15 +45,30 @@ impl Holder {
 }
 
 impl<'a> Dependencies<'a> {
-    /// A graph with no dependencies yet, unless it would take too much memory.
-    pub fn new(ports: &'a Ports, channels: usize) -> Option<Self> {
-        let (mut first_word, mut words) = (Vec::new(), 0);
-        for count in ports.routers().map(|router| ports.count_at(router)) {
+    /// A graph with no dependencies yet.
+    pub fn new(ports: &'a Ports, channels: usize) -> Self {
+        let row = |router| channels * ports.count_at(router).div_ceil(64);
+        let sizes = || ports.routers().map(|router| (ports.count_at(router) * channels + 1) * row(router));
+        let room = if sizes().sum::<usize>() <= MOST_WORDS { usize::MAX } else { WORDS_OF_A_PART };
+        let (mut first_word, mut words) = (Vec::new(), ports.routers().map(row).max().unwrap_or(0));
+        for size in sizes() {
+            if words + size > room {
+                break;
+            }
             first_word.push(words);
-            words += (count * channels + 1) * channels * count.div_ceil(64);
+            words += size;
         }
-        let zeros = || std::iter::repeat_with(AtomicU64::default).take(words).collect();
-        (words <= MOST_WORDS).then(|| Self { ports, channels, first_word, words: zeros() })
+        Self {
+            ports,
+            channels,
+            first_word,
+            words: std::iter::repeat_with(AtomicU64::default).take(words).collect(),
+        }
+    }
+
+    /// Whether it has room for a router's dependencies.
+    pub fn covers(&self, router: RouterId) -> bool {
+        router.index() < self.first_word.len()
     }
 
     /// The class that stands for all that share a channel with this one.
@@ -66,10 +83,8 @@ impl<'a> Dependencies<'a> {
         let row = previous
             .map_or(0, |hop| 1 + hop.input.index() * self.channels + usize::from(self.fold(hop.class)));
         let each = self.ports.count_at(at).div_ceil(64);
-        (
-            &self.words[self.first_word[at.index()] + row * self.channels * each..][..self.channels * each],
-            each,
-        )
+        let first = self.first_word.get(at.index()).map_or(0, |first| first + row * self.channels * each);
+        (&self.words[first..][..self.channels * each], each)
     }
 
     /// Says that a packet may wait for a class of an output.
@@ -96,6 +111,7 @@ impl<'a> Dependencies<'a> {
     /// The buffers that one may wait for.
     fn awaited(&self, buffer: Buffer) -> impl Iterator<Item = Buffer> {
         let (row, each) = self.row(Holder::arrived((buffer.router, buffer.input), buffer.channel.0));
+        let row = if self.covers(buffer.router) { row } else { &[] };
         row.iter().enumerate().flat_map(move |(place, word)| {
             bits(word.load(Relaxed)).filter_map(move |bit| {
                 let output = PortId((place % each * 64) as u16 + bit as u16);

@@ -19,6 +19,8 @@ use crate::report::Buffer;
 pub const MOST_STEPS: u64 = 1 << 28;
 /// A graph that would take more than that is searched for about so long all the same, since most cycles soon show.
 const MOST_STEPS_FOR_A_PART: u64 = MOST_STEPS / 16;
+/// The multiples of this, less their whole parts, are spread evenly however many are taken.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 /// A thread is started for each so many steps.
 const STEPS_OF_A_THREAD: u64 = 1 << 18;
 
@@ -66,13 +68,14 @@ impl<'a> Search<'a> {
         }
         let waypoints =
             if network.routing.traits.waypoints_from.is_some() { topology.waypoints() } else { 0 };
-        let mut ends = BTreeMap::<_, Vec<_>>::new();
+        let (dependencies, mut ends) = (Dependencies::new(ports, channels), BTreeMap::<_, Vec<_>>::new());
         for (router, first) in ports.routers().map(|router| (router, topology.first_of_plane(router))) {
-            if topology.endpoints_at(router) > 0 || router.0 - first.0 < waypoints {
+            if dependencies.covers(router)
+                && (topology.endpoints_at(router) > 0 || router.0 - first.0 < waypoints)
+            {
                 ends.entry(first).or_default().push(router);
             }
         }
-        let dependencies = Dependencies::new(ports, channels)?;
         Some(Self { network, ports, outages, dependencies, ends, turns: Vec::new(), stranded: Vec::new() })
     }
 
@@ -81,7 +84,7 @@ impl<'a> Search<'a> {
         let ends = Vec::from_iter(self.ends.values().flatten().copied());
         let salt_bits = self.network.topology.salt_bits();
         let salts = 1_usize.checked_shl(salt_bits.count_ones()).ok_or(Finding::TooLarge)?;
-        self.in_rounds(ends.len().saturating_mul(salts), |search, walker, number| {
+        self.walk_all(ends.len().saturating_mul(salts), |search, walker, number| {
             let (nth_salt, to) = (number / ends.len(), ends[number % ends.len()]);
             let salt =
                 (0..).zip(bits(salt_bits)).map(|(place, bit)| (nth_salt as u64 >> place & 1) << bit).sum();
@@ -96,7 +99,12 @@ impl<'a> Search<'a> {
         }
         let origins = |goal: RouterId| Some((goal, by_goal.get(&(!any_goal).then_some(goal))?));
         let goals = Vec::from_iter(ends.into_iter().filter_map(origins));
-        self.in_rounds(goals.len(), |search, walker, number| search.follow_detours(walker, goals[number]))
+        self.walk_all(goals.len(), |search, walker, number| search.follow_detours(walker, goals[number]))?;
+        self.ports
+            .routers()
+            .all(|router| self.dependencies.covers(router))
+            .then_some(())
+            .ok_or(Finding::TooLarge)
     }
 
     /// The routers from which a leg can lead to this one.
@@ -105,6 +113,22 @@ impl<'a> Search<'a> {
             .iter()
             .copied()
             .filter(move |&source| source != to)
+    }
+
+    /// Takes so many walks, or else the first few and a few from all over. A tight cycle needs destinations that are near each
+    /// other, and one round a long ring needs them far apart.
+    fn walk_all(
+        &mut self,
+        count: usize,
+        walk: impl Fn(&Self, &mut Walker, usize) + Sync,
+    ) -> Result<(), Finding> {
+        let in_order = self.in_rounds(count, &walk);
+        if let Err(Finding::TooLarge) = in_order {
+            let scattered =
+                |number: usize| (((number + 1) as f64 * GOLDEN_RATIO).fract() * count as f64) as usize;
+            self.in_rounds(count, |search, walker, number| walk(search, walker, scattered(number)))?;
+        }
+        in_order
     }
 
     /// Takes so many walks, in ever longer rounds, and looks for a cycle after each round.
