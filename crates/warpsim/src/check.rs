@@ -4,6 +4,7 @@ use indicatif::{HumanBytes, HumanCount};
 use serde_json::{Value, json};
 use warpsim_engine::{Scaling, count_lps};
 use warpsim_model::Time;
+use warpsim_runtime::Simulation;
 
 use crate::arguments::HostsFlag;
 use crate::display;
@@ -18,6 +19,8 @@ const SECONDS_AN_EVENT: [f64; 2] = [62e-9, 16e-9];
 /// What it costs besides if it is alone in its round, and the events in a round with which that is halved.
 const SECONDS_ALONE: f64 = 350e-9;
 const FEW_EVENTS: f64 = 40.0;
+/// Events that are far apart cost as much in a model that has no lookahead to go by.
+const ROUND_OF_ONE_PIECE: Time = Time::from_ns(1000);
 /// A congested network costs about this many times as much. So does one with very many connections open at once.
 const SLOW_RUN: f64 = 4.0;
 
@@ -68,7 +71,7 @@ fn as_text(scenario: &Scenario) -> String {
     ));
     lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend(scenario.simulation.expected_events().map(|events| {
-        let core_s = core_seconds(events, lps, scaling);
+        let core_s = core_seconds(events, &*scenario.simulation);
         format!(
             "about {} events, which take about {} core-seconds, or up to {} if it is congested",
             roughly(events as f64),
@@ -88,10 +91,17 @@ fn as_text(scenario: &Scenario) -> String {
 }
 
 /// That is what one worker takes. Several also wait for each other.
-fn core_seconds(events: u64, lps: u32, scaling: Scaling) -> f64 {
-    let [running, missing] = SECONDS_AN_EVENT;
-    let alone =
-        scaling.lookahead.map_or(0.0, |_| SECONDS_ALONE / (1.0 + scaling.events_in_a_round / FEW_EVENTS));
+fn core_seconds(events: u64, simulation: &dyn Simulation) -> f64 {
+    let ([running, missing], lps, scaling) =
+        (SECONDS_AN_EVENT, count_lps(&simulation.layout()), simulation.scaling());
+    let together = match (scaling.lookahead, simulation.busy_until()) {
+        (Some(_), _) => scaling.events_in_a_round,
+        (None, end) => {
+            events as f64 * ROUND_OF_ONE_PIECE.0 as f64
+                / end.unwrap_or_default().max(ROUND_OF_ONE_PIECE).0 as f64
+        }
+    };
+    let alone = SECONDS_ALONE / (1.0 + together / FEW_EVENTS);
     events as f64 * (running + missing * (f64::from(lps) / 1000.0).sqrt().sqrt() + alone)
 }
 
@@ -139,7 +149,7 @@ fn as_json(scenario: &Scenario) -> Value {
         "memory_bytes_per_worker": memory::PROCESS.0,
         "memory_caveats": scenario.memory.caveats,
         "expected_events": events,
-        "expected_core_s": events.map(|events| core_seconds(events, lps, scaling)),
+        "expected_core_s": events.map(|events| core_seconds(events, &*scenario.simulation)),
         "useful_machines": scaling.useful_vms(),
         "useful_machines_reason": reason(scaling),
         "inventory": scenario.overview.inventory(),

@@ -7,7 +7,7 @@ use warpsim_model::Random;
 
 use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::scenario::Queueing;
-use crate::traffic::Workload;
+use crate::traffic::{Volume, Workload};
 use crate::{Network, design::round_trip};
 
 /// How many flows are followed through the network, for all traffic entries together.
@@ -15,18 +15,16 @@ const SAMPLES: usize = 32;
 /// The wake-ups that a packet costs each Ethernet switch, and each router with FIFOs at its inputs, under a fair load.
 const SWEEPS: f64 = 0.15;
 const ALLOCATIONS: f64 = 1.4;
+/// A sender that takes turns among so many messages gets no two packets acknowledged together.
+const MANY_AT_ONCE: f64 = 16.0;
 
 pub fn expected_events(network: &Network) -> u64 {
     let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
-    let trips = 1.0
-        + match &network.nic {
-            Some(nic) => nic.acks_per_packet(network.transport.largest_packet()),
-            None => f64::from(u8::from(network.transport.reliable)),
-        };
     let events = network.traffic.iter().map(|pattern| {
         // A packet causes an arrival and a credit at each router, and one arrival at its destination.
         // On Ethernet it causes no credits, but a wake-up at its source. With credits, a transport header is an event too.
-        let routers = mean_routers(&**pattern, samples, network);
+        let (routers, volume) = (mean_routers(&**pattern, samples, network), pattern.volume());
+        let trips = 1.0 + acks_per_packet(volume, network);
         let per_packet = match network.ethernet {
             Some(_) => trips * ((1.0 + SWEEPS) * routers + 1.0) + 1.0,
             None if network.router.queueing == Queueing::Fifo => {
@@ -35,14 +33,27 @@ pub fn expected_events(network: &Network) -> u64 {
             None if network.nic.is_some() => trips * (2.0 * routers + 2.0),
             None => trips * (2.0 * routers + 1.0),
         };
-        let volume = pattern.volume();
         // Each flit behind a head causes an arrival and a credit at each router too.
         let bytes = volume.wire_time * network.injection_bandwidth.0 as f64 / BIT_PICOSECONDS_PER_BYTE as f64;
         let flits =
             if network.router.is_wormhole { bytes / f64::from(network.router.credit_unit) } else { 0.0 };
-        volume.messages + volume.packets * per_packet + (flits - volume.packets).max(0.0) * 2.0 * routers
+        volume.messages
+            + pattern.events_in_servers()
+            + volume.packets * per_packet
+            + (flits - volume.packets).max(0.0) * 2.0 * routers
     });
     (events.sum::<f64>() + greetings(network)) as u64
+}
+
+fn acks_per_packet(volume: Volume, network: &Network) -> f64 {
+    match &network.nic {
+        Some(_) if volume.at_once >= MANY_AT_ONCE * f64::from(network.topology.shape().endpoints) => 1.0,
+        // The last packet of each message has one too.
+        Some(nic) => nic
+            .acks_per_packet(network.transport.largest_packet())
+            .max((volume.messages / volume.packets.max(1.0)).min(1.0)),
+        None => f64::from(u8::from(network.transport.reliable)),
+    }
 }
 
 /// Each router has a timer, and hears from each neighbour, for as long as there is traffic.

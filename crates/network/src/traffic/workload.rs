@@ -42,6 +42,11 @@ pub trait Workload: Send + Sync {
         Time::ZERO
     }
 
+    /// About how many events it has inside servers besides one for each message, if those are many.
+    fn events_in_servers(&self) -> f64 {
+        0.0
+    }
+
     /// Whether it is a list of messages that each have their time, whatever becomes of the others.
     fn is_timed(&self) -> bool {
         false

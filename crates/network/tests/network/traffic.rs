@@ -146,12 +146,21 @@ fn share_of_events_expected(study: &Study) -> f64 {
     expected.unwrap() as f64 / study.run().totals.real as f64
 }
 
-/// Expected to fail: the run has about two and a half times the events from which `check` forecasts its time.
 #[test]
-#[should_panic(expected = "of its events are forecast")]
 fn the_events_of_an_inference_job_are_forecast_to_within_a_half() {
     let share = share_of_events_expected(&Study::whole(include_str!("../../../../examples/inference.toml")));
     assert!((0.5..1.5).contains(&share), "{share} of its events are forecast");
+}
+
+#[test]
+fn the_events_of_an_all_to_all_on_ethernet_are_forecast_to_within_a_quarter() {
+    for size in ["1KiB", "32KiB"] {
+        let job = format!("kind = 'alltoall', algorithm = 'direct', size = '{size}'");
+        let share = share_of_events_expected(
+            &Study::whole(include_str!("../../../../examples/ethernet.toml")).traffic(&job),
+        );
+        assert!((0.75..1.25).contains(&share), "{share} of its events are forecast, for {size}");
+    }
 }
 
 #[test]

@@ -147,6 +147,14 @@ fn check_forecasts_the_work_and_says_why_one_machine_is_best() {
         assert!((0.7..1.2).contains(&share), "{scenario}: {share}");
         assert!(forecast["expected_core_s"].as_f64() > Some(0.0) && forecast["useful_machines_reason"].is_string());
     }
+    // Events that are far apart cost more, on a single switch too.
+    let [sparse, dense] = [0.0001, 0.9].map(|load| {
+        let switch = "--set topology={kind='mesh',dimensions=[1],endpoints_per_router=64}";
+        let forecast =
+            terminal.json(0, &format!("check design.toml {switch} --set traffic.0.load={load} --json"));
+        forecast["expected_core_s"].as_f64().unwrap()
+    });
+    assert!(sparse > 3.0 * dense, "{sparse} and {dense} core-seconds");
 }
 
 #[test]

@@ -13,6 +13,8 @@ pub struct Estimate {
     /// The picoseconds that ranks spend on anything but the fabric.
     local_time: f64,
     largest_message: Bytes,
+    /// The messages that go through scale-up switches.
+    pub in_servers: f64,
 }
 
 impl Estimate {
@@ -39,6 +41,7 @@ impl Estimate {
         match entry.servers().scale_up.filter(|_| is_local) {
             Some(switch) => {
                 self.volume.messages += count;
+                self.in_servers += count;
                 self.compute(count * switch.bandwidth.time_for(size).0 as f64);
             }
             None => self.in_fabric(count, entry.cost(size)),

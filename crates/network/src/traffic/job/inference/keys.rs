@@ -82,14 +82,15 @@ impl Inference {
         };
         let element_time = model.element.0 as f64 * byte_time;
         let passes = Passes { model, instances, requests, loads, sums, route, operation_time, element_time };
-        let mut volume = estimate(&passes, limits, most_tokens as f64, entry).volume(
-            ranks,
-            ["hidden", "requests"],
-            entry,
-        )?;
+        let (estimate, pass_count) = estimate(&passes, limits, most_tokens as f64, entry);
+        // A rank computes twice for each layer. A message through shared ports has a head, a tail, and an alarm at either port.
+        let ranks_of_a_layer = passes.instances.grid.ranks / passes.instances.grid.degree(Pipeline);
+        let computations = 2.0 * pass_count * f64::from(passes.model.layers) * f64::from(ranks_of_a_layer);
+        let events_in_servers = computations + 3.0 * estimate.in_servers;
+        let mut volume = estimate.volume(ranks, ["hidden", "requests"], entry)?;
         volume.end = passes.requests.last().map_or(volume.end, |last| last.arrival.max(volume.end));
         let iterations = (!passes.requests.is_empty()).into();
-        Ok(Self { job: Job::new(passes, ranks, iterations, volume, entry), limits })
+        Ok(Self { job: Job::new(passes, ranks, iterations, volume, entry), limits, events_in_servers })
     }
 }
 
@@ -155,9 +156,10 @@ impl ServingKeys {
 }
 
 /// It takes each prompt to have a pass of its own, and all other passes to have the batch that Little's law gives.
-fn estimate(passes: &Passes, limits: Limits, most_tokens: f64, entry: &Blueprint) -> Estimate {
+/// The number of passes comes with it.
+fn estimate(passes: &Passes, limits: Limits, most_tokens: f64, entry: &Blueprint) -> (Estimate, f64) {
     let (Passes { model, instances, requests, .. }, mut estimate) = (passes, Estimate::default());
-    let Some(last) = requests.last() else { return estimate };
+    let Some(last) = requests.last() else { return (estimate, 0.0) };
     let total = |part: fn(&Request) -> u32| requests.iter().map(|it| f64::from(part(it))).sum::<f64>();
     let (count, prompts, outputs) = (requests.len() as f64, total(|it| it.prompt), total(|it| it.output - 1));
     let ([t, e, p], layers) = (
@@ -191,5 +193,5 @@ fn estimate(passes: &Passes, limits: Limits, most_tokens: f64, entry: &Blueprint
             entry,
         );
     }
-    estimate
+    (estimate, count + outputs / batch)
 }

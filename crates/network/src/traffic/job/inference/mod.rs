@@ -28,6 +28,7 @@ const ANSWERED: u8 = 0;
 pub struct Inference {
     job: Job<Passes>,
     limits: Limits,
+    events_in_servers: f64,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -111,6 +112,10 @@ impl Workload for Inference {
 
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         self.job.sample_flow(random)
+    }
+
+    fn events_in_servers(&self) -> f64 {
+        self.events_in_servers
     }
 
     fn requests(&self) -> Option<u64> {
