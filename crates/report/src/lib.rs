@@ -58,6 +58,7 @@ impl Study {
     /// Reads the folders of runs and of sweeps.
     pub fn read(folders: &[PathBuf], take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let (mut titles, mut sources, mut pending) = (Vec::new(), Vec::new(), Vec::new());
+        let folders = &distinct(folders);
         for folder in folders {
             let name = name_among(folder, folders);
             if let Some(sweep) = Sweep::read(folder)? {
@@ -88,6 +89,16 @@ impl Study {
     pub fn page(&self) -> String {
         page::assemble(self)
     }
+}
+
+/// Takes each folder once, however it is spelt, since a run that came twice would count as two samples.
+fn distinct(folders: &[PathBuf]) -> Vec<PathBuf> {
+    let mut seen = BTreeSet::new();
+    folders
+        .iter()
+        .filter(|&it| seen.insert(it.canonicalize().unwrap_or_else(|_| it.clone())))
+        .cloned()
+        .collect()
 }
 
 /// The places of the runs whose tables are drawn: the first seed of each point, evenly spread if there are too many, and then

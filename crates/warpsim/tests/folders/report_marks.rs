@@ -85,11 +85,20 @@ fn a_reports_memory_does_not_grow_with_its_samples() {
     desk.shell(&format!("ulimit -d 120000; {WARPSIM} report out"));
 }
 
-// Expected to fail: `explain` does not follow a reduction's packets, and refuses the run.
 #[test]
-#[should_panic(expected = "switches reduce")]
 fn explain_traces_a_run_that_reduces_in_the_network() {
     let job =
         "--set router.reduction=true --set traffic=[{kind='allreduce',algorithm='in-network',size='64KiB'}]";
     assert!(explanation_of(job)["slowest"].is_array());
+}
+
+#[test]
+fn a_sweep_that_is_named_twice_is_reported_once() {
+    let desk = Desk::new();
+    desk.call("sweep design.toml --seeds 2 --out out").ends_with(0, "");
+    let [once, twice] = ["out", "out ./out/"].map(|folders| {
+        desk.call(&format!("report {folders}")).ends_with(0, "");
+        desk.read("out/report.html")
+    });
+    assert!(once == twice, "its runs count twice");
 }
