@@ -158,10 +158,19 @@ impl Running {
         wait_until(kind, || lines_of(kind, &fs::read_to_string(&self.stdout).unwrap()).pop())
     }
 
+    /// Its own, and that of the children which it has waited for.
+    fn processor_time(&self) -> Duration {
+        let status = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).unwrap_or_default();
+        let ticks = status.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(4);
+        Duration::from_millis(10 * ticks.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>())
+    }
+
     pub fn finish(mut self) -> Finished {
-        // A search is dozens of runs, which a busy machine slows one after another. So each load that it prints has a deadline.
-        for lines in (0..MOST_LOADS).filter(|_| self.is_search) {
+        // A search is dozens of runs, which a busy machine slows one after another. So each load that it prints has a deadline
+        // by the clock, and the whole search has one in processor time.
+        for lines in 0..if self.is_search { MOST_LOADS } else { 0 } {
             wait_until("the search gets further", || {
+                assert!(self.processor_time() < DEADLINE, "the search takes too long");
                 let has_next =
                     fs::read_to_string(&self.stdout).is_ok_and(|text| text.lines().count() > lines);
                 (has_next || self.child.try_wait().unwrap().is_some()).then_some(())
