@@ -43,6 +43,7 @@ The others published too, with host 3 in its place. The test allows for a reliev
 
 **A pause that came too late.** `the_others_keep_to_their_memory_while_one_worker_is_paused` once found its worker gone when it came to continue it. The run takes 0.4 s, so by all appearances it had ended as the signal came.
 It is now on a leash until the worker is paused. Its workload, its pause and its limits are the same.
+It [failed once more](../version-29.md), which is still not explained. One guess was that the others can finish a run without a worker that was paused while idle. In 40 runs on three busy cores, about a third of them paused while all were waiting at the leash, none finished.
 
 ## Searches in the suite `folders`
 
@@ -52,4 +53,4 @@ The deadline is there to catch a hang, so it now holds for each load that a sear
 ## A move to one host
 
 `a_run_with_thin_rounds_moves_to_one_host_by_itself_…` failed once in the whole suite: after the line that told of the move, the next epoch still had workers on several hosts. Its log was not kept, and 73 runs of it alone passed.
-By a reading of `leader/supervision.rs`, a move is forgotten if its epoch ends in another way first, as at a false suspicion. That is not proved, and nothing was changed.
+The simulation has since shown that [a move was forgotten](announced-move-is-forgotten.md) if its epoch ended in another way first. That is mended, and the test is unchanged.

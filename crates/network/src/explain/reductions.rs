@@ -112,10 +112,14 @@ impl Tracer<'_> {
         }
     }
 
-    fn on_piece(&mut self, here: LpId, SentPiece { id, bytes, far_end, start, gets_across }: SentPiece) {
+    fn on_piece(&mut self, here: LpId, sent: SentPiece) {
+        let SentPiece { id, bytes, stretch, is_whole, far_end, start, gets_across } = sent;
         let (network, owner) = (self.network, Some(Owner::Reduction(id.tree, id.tag)));
-        let times = |kind, _| [start, start + network.links[kind].time_for(bytes)];
+        let times = |kind, _| [start, start + network.links[kind].time_for(stretch)];
         let crossing = self.links.book((here, far_end), times, owner, network);
+        if !is_whole {
+            return;
+        }
         let Some(mut trail) = self.reductions.waiting.remove(&(here, id)) else { return };
         let (group, link, ready) = (&network.forest[id.tree].group, crossing.link, trail.ready);
         if !gets_across {
@@ -134,6 +138,8 @@ impl Tracer<'_> {
             }
             return;
         }
+        // If it went flit by flit, the turns of others in between count as its wait.
+        let start = start.saturating_sub(network.links[crossing.kind].time_for(bytes - stretch)).max(ready);
         // It needs no credit, and no pause holds it, so it waits only for the link itself.
         let root = (start > ready).then(|| crossing.as_root());
         if let Some(root) = root {

@@ -26,11 +26,14 @@ impl SentFlit {
     }
 }
 
-/// A reduction's packet on one link.
+/// A reduction's packet, in one turn on a link.
 #[derive(Clone, Copy, Debug, Portable)]
 pub struct SentPiece {
     pub id: PieceId,
     pub bytes: u32,
+    /// Those of them that go in this turn, and whether they are the last.
+    pub stretch: u32,
+    pub is_whole: bool,
     pub far_end: (LpId, PortId),
     pub start: Time,
     pub gets_across: bool,

@@ -6,7 +6,7 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | keeping hosts running | `fleet`, `hosts_file`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
+//! | keeping hosts running | `fleet`, `hosts_file`, `leftovers`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `gathering`, `collection`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
@@ -27,6 +27,7 @@ mod grace_period;
 mod holdings;
 mod host_side;
 mod hosts_file;
+mod leftovers;
 mod lines;
 mod link_lag;
 mod logins;
@@ -54,11 +55,13 @@ use std::time::{Duration, Instant};
 use collection::Collection;
 use failures::LeaderFailures;
 pub(crate) use fleet::{Fleet, has_launched};
+pub(crate) use former_machines::fetch_last_checkpoint;
 use former_machines::{Recalled, find_checkpoint};
 use gathered::Gathered;
 pub(crate) use gathered::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
+use leftovers::Leftovers;
 pub(crate) use logins::BUILD_COMMAND;
 use outage::OutageTimer;
 pub(crate) use process::Process;
@@ -74,7 +77,7 @@ use warpsim_cluster::{
     Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
 use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
@@ -122,12 +125,15 @@ struct Launcher<'a> {
     /// There is none for hosts that share the launcher's machine.
     gathered: Option<Gathered>,
     collection: Collection,
+    leftovers: Leftovers,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
     leader_failures: LeaderFailures,
     outage: OutageTimer,
     waits: Waits,
+    /// What hosts have said they have used, until it is put in the next host's configuration.
+    processor_times: ProcessorTimes,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
     /// Whether hosts of an earlier launcher may be at work.
@@ -166,7 +172,7 @@ pub(crate) fn run(
     let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
     if let Some(recorder) = &recorder {
         (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
-        recorder.remember_machines(&config);
+        recorder.remember_machines(&fleet, &config);
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         let has_run_here = recorder.hosts_floor > recorder.synced();
         (recalled, _lock) =
@@ -184,6 +190,7 @@ pub(crate) fn run(
         gathered,
         floor,
         first_floor: floor,
+        leftovers: Leftovers::of(config.gathered.iter().flat_map(|(found, _)| found.files.iter().copied())),
         until,
         can_be_overtaken: config.settings.can_be_overtaken(),
         has_caught_up: found.is_none(),
@@ -257,6 +264,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         build,
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
+        processor_times: ProcessorTimes::new(),
         only_stop: false,
         overwrite: Default::default(),
         launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
@@ -290,11 +298,13 @@ impl<'a> Launcher<'a> {
             partial_result: Parts::default(),
             gathered: None,
             collection: Collection::default(),
+            leftovers: Leftovers::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
             outage: OutageTimer::default(),
             waits: Waits::default(),
+            processor_times: ProcessorTimes::new(),
             worked_at: None,
             is_relaunch: false,
             attaching: None,
@@ -317,9 +327,12 @@ impl<'a> Launcher<'a> {
             config.launch.has_committed = self.last_commit.is_some();
             if self.last_commit.is_some() {
                 config.gathered = None;
+                self.leftovers.note_commit();
                 self.gathered.iter_mut().for_each(Gathered::note_progress);
             }
+            config.processor_times.extend(std::mem::take(&mut self.processor_times));
             self.ping_links();
+            self.deal_leftovers();
             self.release_commit(Duration::ZERO);
             self.follow_hosts_file(config);
             self.restart_hosts(config);
@@ -414,6 +427,10 @@ impl<'a> Launcher<'a> {
                     status: Status::Remember(note),
                     ..
                 })) => self.recorder.iter().for_each(|recorder| recorder.remember(note)),
+                ProcessEvent::Message(HostMessage::Status(StatusEvent {
+                    status: Status::Used(incarnation, used),
+                    ..
+                })) => _ = self.processor_times.insert((host, incarnation), used),
                 ProcessEvent::Message(HostMessage::Status(status)) => {
                     // Hosts that remember another folder would only wait for it.
                     if let Status::Announcement(Announcement::Started { last_commit, .. }) = status.status
@@ -436,8 +453,8 @@ impl<'a> Launcher<'a> {
                     // It need not stay for the sake of its files.
                     self.supervisors[host.index()].request_stop();
                 }
-                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } | ProcessEvent::OutputClosed => {
-                }
+                ProcessEvent::OutputClosed => self.leftovers.note_ended(host),
+                ProcessEvent::Message(_) | ProcessEvent::Backpressure { .. } => {}
             }
         }
         Ok(None)

@@ -1,11 +1,12 @@
 //! A launch that leaves out the machines of the last commit asks them for it.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::launcher::launch_on_own_disks;
 use crate::membership::list;
 use crate::site::{Site, has_root};
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 fn launched_on_four_of_seven() -> Site {
     let mut site = Site::new(Wiring::loopback(7));
@@ -68,13 +69,7 @@ fn a_run_whose_former_machines_have_lost_their_files_computes_its_last_commit_ag
         return;
     }
     let mut site = launched_on_four_of_seven();
-    site.kill(0);
-    site.wait_until("the hosts are dead", |site| {
-        let alive = site.alive();
-        let pids = alive.iter().filter_map(|(pid, _)| rustix::process::Pid::from_raw(pid.as_i64()? as i32));
-        pids.for_each(|pid| _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL));
-        alive.is_empty().then_some(())
-    });
+    cut_power_of_launch(&mut site);
     for host in 0..4 {
         fs::remove_dir_all(site.path(&format!("disk-of-{}", site.wiring.address(host)))).unwrap();
     }
@@ -97,11 +92,11 @@ fn a_run_that_was_stopped_on_one_machine_resumes_on_others() {
     site.finish();
 }
 
-/// Expected to fail: without `--hosts` there is no command by which to ask the former machines.
 #[test]
-#[should_panic(expected = "it computes again")]
 fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
-    assert!(has_root(), "without root, take it that it computes again");
+    if !has_root() {
+        return;
+    }
     let mut site = launched_on_four_of_seven();
     site.kill(0);
     site.skip_lines();
@@ -111,4 +106,163 @@ fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
         assert!(!site.has_recomputed(), "it computes again");
         site.lines()[earlier..].iter().any(|(_, line)| line["type"] == "resumed").then_some(())
     });
+}
+
+/// Kills the launcher and then its hosts.
+fn cut_power_of_launch(site: &mut Site) {
+    site.kill(0);
+    site.wait_until("the hosts are dead", |site| {
+        let alive = site.alive();
+        let pids = alive.iter().filter_map(|(pid, _)| rustix::process::Pid::from_raw(pid.as_i64()? as i32));
+        pids.for_each(|pid| _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL));
+        alive.is_empty().then_some(())
+    });
+}
+
+#[test]
+fn two_machines_that_are_no_longer_listed_are_asked_for_what_the_third_has_lost() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(5));
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    cut_power_of_launch(&mut site);
+    fs::remove_dir_all(site.path(&format!("disk-of-{}", site.wiring.address(2)))).unwrap();
+    list(&site, 2..5);
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn a_copy_of_a_launchers_folder_runs_no_command_from_it_and_names_the_machines_that_have_its_commit() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    let (out, original, sign) = (site.disk(0), site.path("original"), site.path("logged-in"));
+    let record = crate::files::files_in(&out).into_iter().find(|file| file.ends_with("machines.json"));
+    assert_eq!(fs::metadata(record.unwrap()).unwrap().mode() & 0o077, 0, "--launch may hold a password");
+    shell(&format!("mv {out:?} {original:?} && cp -a {original:?} {out:?}"));
+    fs::write(site.path("ssh"), format!("touch {sign:?}")).unwrap();
+    site.run(&["--workers", "2"]);
+    site.finish();
+    assert!(!sign.exists());
+    let machines = Vec::from_iter((0..4).map(|host| site.wiring.address(host)));
+    let stderr = site.stderr();
+    let notice = stderr.lines().find(|line| line.contains("which this run can't reach")).unwrap();
+    assert!(machines.iter().all(|machine| notice.contains(machine)), "{notice}");
+}
+
+/// Has the logins to these machines fail while the shell's `condition` holds.
+fn refuse_logins(site: &Site, machines: &[usize], condition: &str) {
+    let names = Vec::from_iter(machines.iter().map(|&machine| site.wiring.address(machine))).join("|");
+    let login = fs::read_to_string(site.path("ssh")).unwrap();
+    fs::write(site.path("ssh"), format!("case $1 in {names}) {condition} && exit 255;; esac; {login}"))
+        .unwrap();
+}
+
+#[test]
+fn former_machines_that_refuse_the_first_logins_are_asked_again() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    let tries = site.path("tries-");
+    refuse_logins(&site, &[0, 1, 2, 3], &format!("echo >>{tries:?}$1; [ $(wc -l <{tries:?}$1) -le 2 ]"));
+    list(&site, 4..7);
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+/// A run on the first three machines, whose checkpoint is now in the launcher's folder.
+fn gathered_from_three_of(machines: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(machines));
+    list(&site, 0..3);
+    site.flags = "--until 20us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    site
+}
+
+#[test]
+fn a_damaged_file_that_a_launcher_has_gathered_is_named_and_fetched_again() {
+    if !has_root() {
+        return;
+    }
+    let starts: [(usize, fn(&mut Site)); 2] =
+        [(3, launch_on_own_disks), (1, |site| site.run(&["--workers", "2"]))];
+    for (hosts, start) in starts {
+        let mut site = gathered_from_three_of(6);
+        let files = crate::files::files_in(&site.disk(0));
+        let file = files.iter().find(|it| it.with_file_name("").ends_with("gathered/checkpoints")).unwrap();
+        let mut bytes = fs::read(file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(file, bytes).unwrap();
+        list(&site, 3..6);
+        site.survive(hosts, start);
+        assert!(!site.has_recomputed() && site.stderr().contains("is damaged"));
+        site.finish();
+    }
+}
+
+#[test]
+fn a_gathered_checkpoint_reaches_the_hosts_though_every_third_one_is_down() {
+    if !has_root() {
+        return;
+    }
+    let mut site = gathered_from_three_of(12);
+    refuse_logins(&site, &[5, 8, 11], "true");
+    list(&site, 3..12);
+    site.skip_lines();
+    launch_on_own_disks(&mut site);
+    // No line names the time while so many are unheard.
+    let leader = site.await_line("started", |_| true)["leader"].as_u64().unwrap() as usize;
+    let log = site.path(&format!("disk-of-{}/hosts/{leader}/log", site.wiring.address(3 + leader)));
+    let start = site.wait_until("the epoch is logged", |_| {
+        fs::read_to_string(&log)
+            .ok()?
+            .lines()
+            .find(|line| line.contains("starting an epoch"))
+            .map(String::from)
+    });
+    let from = start.split_whitespace().find_map(|word| word.strip_prefix("from=")).unwrap();
+    assert_eq!(from.parse::<warpsim_model::Time>().unwrap().0, site.committed());
+}
+
+#[test]
+fn a_launch_from_the_folder_of_a_host_that_was_started_by_hand_waits_for_that_hosts_peers_until_it_takes_over()
+ {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(9));
+    list(&site, 0..3);
+    (0..3).for_each(|host| site.start(host));
+    site.wait_until("the first host has the run's id", |site| {
+        (site.committed() > 0 && site.disk(0).join("hosts/0/authority.json").exists()).then_some(())
+    });
+    site.cut_power();
+    let committed = site.committed();
+    list(&site, 3..6);
+    launch_on_own_disks(&mut site);
+    site.wait_until("it says what it lacks", |site| {
+        assert_eq!(site.committed(), committed, "it commits without the former machines");
+        site.stderr().contains("only 0 of the former 3 machines").then_some(())
+    });
+    for (machines, flags) in [(3..6, "--take-over"), (6..9, "")] {
+        cut_power_of_launch(&mut site);
+        list(&site, machines);
+        site.flags = flags.into();
+        launch_on_own_disks(&mut site);
+        site.await_commit();
+    }
+    site.finish();
 }
