@@ -48,7 +48,7 @@ It [failed once more](../version-29.md), which is still not explained. One guess
 ## Searches in the suite `folders`
 
 Four of them passed the deadline of 240 s beside other suites. Such a search is 23 runs, one after another, and 5 s of user time. With a compiler on the same four cores it took 20 to 30 s.
-The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. Other commands have it as before.
+The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. The whole search has the 240 s in processor time, which a busy machine does not use up. Other commands have it as before.
 
 ## A move to one host
 
