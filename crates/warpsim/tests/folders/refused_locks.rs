@@ -85,9 +85,20 @@ fn without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed
 
 #[test]
 fn without_locks_a_paused_run_keeps_one_in_another_container_out_but_not_one_in_a_copy_of_hard_links() {
-    if !has_root() {
-        return;
+    if has_root() {
+        assert_refused_while_paused(&["--pid"]);
     }
+}
+
+/// Expected to fail: by its files alone, a paused run looks just like a killed one.
+#[test]
+#[should_panic(expected = "a second run has got in")]
+fn without_locks_a_paused_run_keeps_one_on_another_machine_out() {
+    assert!(has_root(), "without root it is assumed that a second run has got in");
+    assert_refused_while_paused(&["--pid", "--net"]);
+}
+
+fn assert_refused_while_paused(namespaces: &[&str]) {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
     let start = |words: &[&str], flags: &str| {
@@ -95,14 +106,16 @@ fn without_locks_a_paused_run_keeps_one_in_another_container_out_but_not_one_in_
         command.args(words).arg(WARPSIM).env("LD_PRELOAD", desk.path("refused-locks.so"));
         desk.spawn(command, &format!("run design.toml --json {flags}"))
     };
-    let container = ["unshare", "--pid", "--kill-child", "--mount-proc"];
+    let container = [&["unshare", "--kill-child", "--mount-proc"], namespaces].concat();
     desk.write("pause_file", "10us");
     let first = start(&[], "--workers 1 --out out --pause-file pause_file");
     first.await_line("started");
     desk.shell("mkdir copy; cp -l out/job.json out/.lock* copy");
     start(&container, "--sequential --out copy").finish().ends_with(0, "");
     desk.shell(&format!("kill -STOP {}", first.child.id()));
-    start(&container, "--sequential --out out").finish().ends_with(2, "another warpsim is running");
+    let second = start(&container, "--sequential --out out").finish();
+    assert_ne!(second.status, Some(0), "a second run has got in");
+    second.ends_with(2, "another warpsim is running");
 }
 
 /// They have only the files in common, as on two machines.
