@@ -105,6 +105,10 @@ impl Topology for Planes {
         });
     }
 
+    fn drawing_order(&self) -> Option<&[RouterId]> {
+        self.one.drawing_order()
+    }
+
     fn next_hops(&self, trip: Trip) -> PortSet {
         self.one.next_hops(self.twin_trip(trip))
     }
