@@ -16,7 +16,7 @@ use crate::event::Event;
 use crate::ids::PortId;
 use crate::layout::placement::Node;
 use crate::link_layer::link_end::{Far, Loan, Stretch};
-use crate::report::Observation;
+use crate::report::{Observation, SentPiece};
 use crate::{AnyNetwork, Context, Network};
 
 /// A device, as far as lanes need it.
@@ -59,6 +59,7 @@ struct Lane {
 
 impl Lanes {
     pub fn send(&mut self, piece: Piece, outlet: &mut Outlet<impl Lender>) {
+        outlet.cx.observe(Observation::PieceQueued(piece.id()));
         let lane = self.0.entry(piece.port, Lane::default);
         lane.waiting.push_back(piece);
         if lane.waiting.len() == 1 {
@@ -126,6 +127,15 @@ impl<D: Lender> Outlet<'_, '_, D> {
         let Loan { end, start, gets_across } = device.lend(piece.port, stretch, network, cx);
         let (transport, link) = (&network.transport, &network.links[end.link]);
         let (wait, length) = (start - cx.now(), end.free_at - start);
+        cx.observe(Observation::PieceSent(SentPiece {
+            id: piece.id(),
+            bytes: transport.wire_bytes(piece.payload),
+            stretch: stretch.bytes,
+            is_whole: stretch.completes.is_some(),
+            far_end: end.far_end(),
+            start,
+            gets_across,
+        }));
         // The last picosecond lets any other packet that waits for the link go first.
         let next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
         // A FIFO can't use each turn between two flits, so what is left of those adds up, to a packet's time at most.
