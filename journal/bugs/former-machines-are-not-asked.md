@@ -25,3 +25,7 @@ The machines are asked whenever any is dropped. Their checkpoint is copied only 
 **Tests.** `…resumes_on_that_machine_alone`, `two_machines_that_are_no_longer_listed_…` and `a_copy_of_a_launchers_folder_runs_no_command_…`.
 
 **Cost.** A launch that drops one machine that hangs begins 5 s later.
+
+**It caused a bug.** A run that had gone on alone with a `--store` asked them at every start, since its checkpoint was not on its disk. An independent test found that. A later commit to a store now ends the asking (`former_machines_are_left_alone_…`).
+
+**Shared disks.** The same test found that a machine whose folder the launcher could see was not asked, so its host ran on and kept that folder locked. It is now asked too (`a_machine_that_is_replaced_…`).

@@ -30,3 +30,5 @@ An independent test of the launcher found these. In each the run computed from z
 An independent test slowed the logins to 90 kB/s, and the launcher gave up gathering while bytes were still coming. A file is one line, and its waits were renewed only by whole lines.
 So were those for a partial result, for former machines, and a host's own for its launcher. Each is now renewed by any part of a long line.
 The whole case takes minutes, so the project's test is only of what renews the wait: `a_part_of_a_long_line_shows_that_a_file_is_coming_…`.
+
+Such a stop is slower than it need be, since the first host to make an offer is asked for all that it has. Sharing files among their holders did not help, apparently because offers come one by one, and was dropped.

@@ -12,7 +12,8 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
 use warpsim_cluster::{
-    Folder, LOCK, LauncherId, LaunchersMemory, Settings, last_recorded, saved_name, say_if_slow,
+    Folder, LOCK, LauncherId, LaunchersMemory, Settings, last_recorded, remembered_in, saved_name,
+    say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
@@ -118,6 +119,16 @@ impl Start<'_> {
         (take(false).ok().flatten(), is_alone)
     }
 
+    /// Whether a run on this machine has committed to a store since the launcher's last commit.
+    fn has_gone_on_in_a_store(&self) -> bool {
+        let name = saved_name(&self.settings.job);
+        let launchers = last_recorded(&directory::of_launcher(self.out), &name).unwrap_or(Time::MAX);
+        let folders = Folder::all(self.out).into_iter().flatten();
+        folders
+            .map(|(_, folder)| remembered_in(&folder, &name))
+            .any(|memory| memory.has(AuthorityKind::Store) && memory.committed() >= launchers)
+    }
+
     /// What the machines of this launcher's run are asked.
     fn query(&self, launcher: RunId) -> Query {
         let name = saved_name(&self.settings.job);
@@ -166,12 +177,13 @@ impl FormerMachines {
         machines >= self.machines.len().clamp(1, COPIES)
     }
 
-    /// Asks them, if any is out of sight. The user is told if the last commit, at `floor`, may stay so.
+    /// Asks them, even if their folders are on this disk, since a host that still runs keeps its own locked. The user is told if
+    /// the last commit, at `floor`, may stay out of sight.
     fn recall(&self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
         let _notice =
             say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
         let mut dropped = self.out_of_sight(start, here >= floor);
-        if dropped.is_empty() || self.had_store {
+        if self.had_store || start.has_gone_on_in_a_store() {
             return Recalled::default();
         }
         let recalled = self.ask(start, dropped.len(), (gathered, here), floor).unwrap_or_default();

@@ -284,3 +284,36 @@ fn no_command_is_run_from_a_record_that_another_user_could_have_written() {
         assert!(["belongs to another user", "can't reach"].iter().any(|words| site.stderr().contains(words)));
     }
 }
+
+#[test]
+fn former_machines_are_left_alone_once_the_run_has_gone_on_in_a_store() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    shell(&format!("rm -r {:?}*", site.path("disk-of-")));
+    site.remove_pause_file();
+    site.flags = format!("--store {}", site.path("store").display());
+    for _ in 0..2 {
+        site.run(&["--workers", "2", "--until", &format!("{}ps", site.committed() + 10_000_000)]);
+        assert_eq!(site.await_exit(0), Some(0));
+    }
+    assert_eq!(site.stderr().matches("logging in to the machines").count(), 1);
+}
+
+/// On NFS, only a process on that machine can reach the socket of a host that is left there.
+#[test]
+fn a_machine_that_is_replaced_is_logged_in_to_though_its_folder_is_on_a_shared_disk() {
+    let mut site = Site::new(Wiring::loopback(4));
+    let logins = site.path("logins");
+    list(&site, 0..3);
+    crate::launcher::launch(&mut site, "6", &format!("echo $machine >>{logins:?};"));
+    site.await_commit();
+    site.kill(0);
+    fs::remove_file(&logins).unwrap();
+    list(&site, 1..4);
+    site.survive(3, |site| crate::launcher::launch(site, "6", ""));
+    assert!(fs::read_to_string(logins).unwrap().lines().any(|machine| machine == site.wiring.address(0)));
+    site.finish();
+}
