@@ -330,6 +330,8 @@ pub fn keep_ended_children() {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+
     use super::*;
 
     #[test]
