@@ -25,7 +25,7 @@ use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
-use crate::upgrade::show_stored_verdict;
+use crate::upgrade::{show_stored_completion, show_stored_verdict};
 use crate::{arguments, publish};
 
 /// How often signals are looked for.
@@ -39,7 +39,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let launch = Instant::now();
     let what = format!("{} and {} to be read", common.source.scenario.display(), common.out().display());
     let loading = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
-    if let Some(verdict) = show_stored_verdict(common, models) {
+    let listed = || read_hosts(arguments.hosts.as_ref()?, &common.out()).ok();
+    let elsewhere = || show_stored_completion(common, models, arguments.index.map(HostId), listed);
+    if let Some(verdict) = show_stored_verdict(common, models).or_else(elsewhere) {
         return verdict;
     }
     let scenario = Scenario::load(&common.source, models)?;

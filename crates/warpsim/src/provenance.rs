@@ -92,6 +92,7 @@ fn is_proven(run: &Path) -> io::Result<bool> {
             Ok(()) => {}
         }
     }
+    Publication::refuse_earlier_tables(run)?;
     // A user may keep a table of their own beside the run's, or notes in its summary.
     if let Err(error) = require_outputs(run, &[TABLES, "summary.txt", "run.json", EXPLANATIONS[0]])
         && error.kind() == io::ErrorKind::AlreadyExists

@@ -89,6 +89,30 @@ impl Publication {
         read.tables.iter().try_for_each(|table| table.require_in(out)).map(|()| read)
     }
 
+    /// Fails with [`io::ErrorKind::AlreadyExists`] if a table beside the result is one that the run wrote earlier, for a partial
+    /// result. That has a receipt too, and comes back with a backup.
+    pub fn refuse_earlier_tables(out: &Path) -> io::Result<()> {
+        let result = own::read(&out.join(FINAL_FILES[0]));
+        let tables = result.and_then(|result| manifest::read(out, (FINAL_FILES[0], &result)));
+        let is_earlier = |table: &Table| {
+            let differs = |found: fs::Metadata| {
+                found.len() != table.size
+                    || table.size <= receipts::MOST_HASHED
+                        && table
+                            .require_in(out)
+                            .is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+            };
+            out.join(table.path()).symlink_metadata().is_ok_and(differs)
+                && receipts::is_written(out, &table.path()).unwrap_or(false)
+        };
+        let Some(table) = tables.unwrap_or_default().into_iter().find(is_earlier) else { return Ok(()) };
+        let why = format!(
+            "{} is of an earlier, partial result, and not of the result beside it. A run with --sequential makes it again",
+            out.join(table.path()).display()
+        );
+        Err(io::Error::new(io::ErrorKind::AlreadyExists, why))
+    }
+
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
     /// sweep's table changes.
     pub fn withdraw_report(out: &Path) {

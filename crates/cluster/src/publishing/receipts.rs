@@ -20,7 +20,7 @@ pub const RECEIPTS: &str = "warpsim-receipts";
 /// Says whose a run's folder is.
 pub const JOB: &str = "job.json";
 /// A table may be huge, and is known well enough by its length and its end, which has its index.
-const MOST_HASHED: u64 = 16 << 20;
+pub(crate) const MOST_HASHED: u64 = 16 << 20;
 
 fn receipt(out: &Path, name: &Path, contents: impl Read + Seek) -> io::Result<PathBuf> {
     Ok(out.join(RECEIPTS).join(name_of(out, name, contents)?))

@@ -173,7 +173,15 @@ impl Folder {
 
     /// What was noted.
     pub fn completion(&self, job: &Job) -> Option<Completion> {
-        Completion::from_bytes(&own::read(&self.path.join(saved_name(job)).join(COMPLETION)).ok()?).ok()
+        completion_in(&self.path.join(saved_name(job)))
+    }
+
+    /// What another `build` has noted in a host's folder. It may have had another name for the job.
+    pub fn completion_by(out: &Path, host: HostId, build: &str) -> Option<Completion> {
+        let mut stores = entries_of(&Self::of(out, host)).ok()?;
+        stores.retain(|store| store.file_name().to_string_lossy().ends_with(&format!("-{build}")));
+        let [store] = &stores[..] else { return None };
+        completion_in(&store.path())
     }
 
     /// Notes whether checkpoints go to a shared store, so that `verify` knows whether to miss them here.
@@ -295,6 +303,10 @@ impl Folder {
         }
         Ok(store)
     }
+}
+
+fn completion_in(store: &Path) -> Option<Completion> {
+    Completion::from_bytes(&own::read(&store.join(COMPLETION)).ok()?).ok()
 }
 
 fn inode_of(folder: &Path) -> io::Result<String> {

@@ -242,3 +242,20 @@ fn the_other_tables_of_an_earlier_release_are_guarded_though_one_has_been_moved(
         desk.shell("cmp results.parquet sweep/earlier-tables-*/results.parquet");
     }
 }
+
+#[test]
+fn a_host_that_kept_no_files_of_an_earlier_releases_run_says_where_they_are() {
+    let desk = desk_of("0.2.0");
+    desk.write("hosts.txt", "127.0.0.1\n127.0.0.2\n");
+    let build = desk.json("run/job.json")["build"].take();
+    let store = format!("bare/hosts/1/{}-{}", "0".repeat(32), build.as_str().unwrap());
+    desk.shell(&format!("mkdir -p {store}; cp run/job.json bare"));
+    // As 0.2.0 wrote it: the keepers, the fetchers, the tables, the other files, and the tables' size.
+    let (none, files) = (Vec::<u32>::new(), vec![("result.json", desk.read("run/result.json"))]);
+    let note = postcard::to_stdvec(&(vec![0u32], &none, &none, files, 0u64)).unwrap();
+    let note = [&blake3::hash(&note).as_bytes()[..], &note].concat();
+    std::fs::write(desk.path(&store).join("completion"), note).unwrap();
+    let shown =
+        look(&desk, "host design.toml --hosts hosts.txt --index 1", "bare").ends_with(0, "Another release");
+    assert!(shown.stdout.contains("on host 0 (127.0.0.1)"), "{}", shown.stdout);
+}

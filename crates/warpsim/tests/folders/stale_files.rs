@@ -48,3 +48,19 @@ fn a_sweeps_report_goes_when_its_table_changes() {
         assert_eq!(desk.path("out/report.html").exists(), is_kept);
     }
 }
+
+#[test]
+fn the_partial_tables_of_a_backup_do_not_pass_for_those_of_the_result() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --until 10us --out out");
+    desk.shell("cp -r out backup");
+    desk.run("--workers 1 --out out");
+    let tables = desk.files("out/tables");
+    desk.shell("cp -r backup/* out");
+    for command in ["run design.toml --out out", "report out"] {
+        desk.call(command).ends_with(2, "partial result");
+    }
+    desk.run("--sequential --out out");
+    desk.run("--out out");
+    assert!(desk.files("out/tables") == tables);
+}
