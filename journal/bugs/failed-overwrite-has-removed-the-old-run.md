@@ -23,3 +23,6 @@ A host does not put its disk's run back when it fails, since its launcher may st
 In `cluster/site_etcd.rs`: `overwriting_removes_nothing_if_etcd_may_only_be_read`, and the launch that follows it.
 
 **Cost.** The disk must hold both runs until the first commit, or for `--sequential` until the result. A launch that fails spends up to 15 s on the further logins.
+
+**Checked independently.** A stop by a signal counted as a failed start, so a checkpoint that had no `commit` line was removed, and a requeued job never got on. Both runs now stay: `a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit`.
+After a killed launch, the refusal of the old command advised a Ctrl-C that would commit the new run. It now says where the old one is.

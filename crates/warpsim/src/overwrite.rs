@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
+use miette::miette;
 use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, Settings, report_page};
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -34,7 +35,19 @@ pub(crate) struct Successor {
 impl Successor {
     /// It first puts back a run that was set aside for another job, if that never began.
     pub fn enter(out: &Path, job: &Job) -> Result<Arc<Self>, Failure> {
-        put_back(out, |out| !has_job(out, job) && has_saved_nothing(out))?;
+        let outcome = put_back(out, |out| !has_job(out, job) && has_saved_nothing(out));
+        if let Some(former) = set_aside::runs_in(out).pop().filter(|_| !has_job(out, job)) {
+            let help = format!(
+                "The former run is whole in {} until the one that replaces it commits. To keep it, move that folder elsewhere.",
+                former.display()
+            );
+            match &outcome {
+                // The usual way to stop hosts would have them commit.
+                Err(Failure::BadInput(why)) => return Err(Failure::BadInput(miette!(help = help, "{why}"))),
+                _ => display::warn(&help),
+            }
+        }
+        outcome?;
         let (had_predecessor, has_committed, removal) = Default::default();
         Ok(Arc::new(Self { out: out.into(), job: job.clone(), had_predecessor, has_committed, removal }))
     }
@@ -92,11 +105,10 @@ impl Successor {
     }
 }
 
-/// Puts back the run that a job has replaced, now that its start has failed. Checkpoints of the job's are given up too, unless it
-/// `may_have_announced` one.
-pub(crate) fn give_up(out: &Path, job: &Job, may_have_announced: bool) -> Result<(), Failure> {
+/// Puts back the run that a job has replaced, now that its start has failed. If it `keeps_checkpoints` and has any, both runs stay.
+pub(crate) fn give_up(out: &Path, job: &Job, keeps_checkpoints: bool) -> Result<(), Failure> {
     put_back(out, |out| match has_job(out, job) {
-        true if !may_have_announced => Publication::look_in(out).is_ok_and(|is_over| !is_over),
+        true if !keeps_checkpoints => Publication::look_in(out).is_ok_and(|is_over| !is_over),
         is_ours => (is_ours || is_absent(&out.join(JOB))) && has_saved_nothing(out),
     })
 }

@@ -112,24 +112,27 @@ fn run_in_folder(
     let is_new = arguments.overwrite && !overwrite::has_run_of(&out, job);
     drop(starting);
     let machines = fleet.clone().filter(|fleet| !fleet.is_local());
+    let heard = signals.clone();
     let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
     let (parent, order) = start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
     let outcome = start.run(parent, order, &successor);
     successor.settle();
+    // An earlier command may have announced them, and those that a signal has saved are to be resumed from.
+    let keeps_checkpoints = !is_new || (heard.strongest().is_some() && !heard.is_urgent());
     if arguments.overwrite
         && let Err(why) = &outcome
         && !successor.has_begun()
-        && give_up(&out, job, why, !is_new)
+        && give_up(&out, job, why, keeps_checkpoints)
         && let Some(machines) = machines
         && let Ok(settings) = common.settings(&scenario, "")
     {
-        machines.give_up(settings, !is_new);
+        machines.give_up(settings, keeps_checkpoints);
     }
     outcome
 }
 
 /// Returns whether the folder could be left as it was.
-fn give_up(out: &Path, job: &Job, why: &Failure, may_have_announced: bool) -> bool {
+fn give_up(out: &Path, job: &Job, why: &Failure, keeps_checkpoints: bool) -> bool {
     // It may have come as text from a host.
     if ["the disk is full", "No space left", "quota exceeded"]
         .iter()
@@ -145,7 +148,7 @@ fn give_up(out: &Path, job: &Job, why: &Failure, may_have_announced: bool) -> bo
         let place = out.join(set_aside::REPLACED);
         display::warn(&format!("The former run stays in {} for now: {failure}", place.display()))
     };
-    overwrite::give_up(out, job, may_have_announced).inspect_err(warn).is_ok()
+    overwrite::give_up(out, job, keeps_checkpoints).inspect_err(warn).is_ok()
 }
 
 /// A command whose scenario and hosts are known.

@@ -76,7 +76,7 @@ pub(super) enum Query {
     /// Whether a host with `--overwrite` could start. It comes with what tells the launcher's own folder from any other.
     Trial(Box<Settings>, Option<FolderMark>),
     /// The launch with `--overwrite` has failed before it began, so the run that it has set aside is to be put back.
-    GiveUp { settings: Box<Settings>, may_have_announced: bool },
+    GiveUp { settings: Box<Settings>, keeps_checkpoints: bool },
     /// The hosts that the run has left there are to stop, and their files to be offered.
     Recall {
         out: PathBuf,

@@ -24,8 +24,8 @@ pub(crate) fn answer_query() -> Result<(), Failure> {
         Some(Query::Trial(settings, mark)) => {
             say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
         }
-        Some(Query::GiveUp { settings, may_have_announced }) => {
-            say(&overwrite::give_up(&settings.out, &settings.job, may_have_announced).is_ok())
+        Some(Query::GiveUp { settings, keeps_checkpoints }) => {
+            say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
         Some(Query::Recall { out, name, run }) => {
             let places = recall(&out, &name, run)?;

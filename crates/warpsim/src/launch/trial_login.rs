@@ -47,8 +47,8 @@ impl Fleet {
     }
 
     /// Has each machine put its former run back. One that does not answer does so when that run's host next starts there.
-    pub fn give_up(&self, settings: Settings, may_have_announced: bool) {
-        let mut logins = self.ask_all(&Query::GiveUp { settings: Box::new(settings), may_have_announced });
+    pub fn give_up(&self, settings: Settings, keeps_checkpoints: bool) {
+        let mut logins = self.ask_all(&Query::GiveUp { settings: Box::new(settings), keeps_checkpoints });
         let (mut done, began) = (BTreeSet::new(), Instant::now());
         while done.len() < self.count_hosts() && began.elapsed() < GIVING_UP {
             done.extend(logins.poll::<bool>().map(|(host, _)| host));

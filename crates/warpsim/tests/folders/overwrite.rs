@@ -299,3 +299,19 @@ fn a_full_disk_leaves_the_old_run_and_says_how_to_give_it_up() {
     desk.shell("mkdir disk; unshare --mount sh -e script");
     assert!(desk.read("errors").contains("needs room for both"), "{}", desk.read("errors"));
 }
+
+#[test]
+fn a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit() {
+    let desk = Desk::new();
+    desk.run("--out out --sequential");
+    let result = desk.read("out/result.json");
+    let run =
+        desk.start(&format!("{AGAIN} --json --set traffic.0.messages=100000000 --store design.toml/store"));
+    run.await_line("started");
+    desk.shell(&format!("kill {}", run.child.id()));
+    assert!(run.finish().ends_with(1, "with a checkpoint at").times("commit").is_empty());
+    desk.shell("test -f out/hosts/0/*/checkpoints/*");
+    desk.call("run design.toml --out out").ends_with(2, "is whole in out/warpsim-replaced/1");
+    assert!(desk.run("--out out --overwrite").stdout.contains(r#""already_finished":true"#));
+    assert_eq!(desk.read("out/result.json"), result);
+}
