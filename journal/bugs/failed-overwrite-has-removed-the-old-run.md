@@ -26,3 +26,6 @@ In `cluster/site_etcd.rs`: `overwriting_removes_nothing_if_etcd_may_only_be_read
 
 **Checked independently.** A stop by a signal counted as a failed start, so a checkpoint that had no `commit` line was removed, and a requeued job never got on. Both runs now stay: `a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit`.
 After a killed launch, the refusal of the old command advised a Ctrl-C that would commit the new run. It now says where the old one is.
+
+Worse, a launcher with an empty folder had its hosts give up their checkpoints, though those could be of its own scenario's earlier commits. A disk now notes which launch made its run anew, and gives up no other's: `a_launch_that_is_refused_removes_none_of_its_scenarios_earlier_commits`.
+Hosts also removed the old run at their own first commit, with their launcher dead. They now wait for its word, or for the run's end. And the last logins ignored a second Ctrl-C.

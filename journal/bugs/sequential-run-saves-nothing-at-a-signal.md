@@ -21,3 +21,5 @@ Tests: the last three in `folders/sequential.rs`, and `a_sequential_run_leaves_t
 
 **`--take-over` was needed twice.** An independent test of the operator's tools found that a sequential run's commit did not use that flag up, since it wrote nothing in `authority.json`. It now notes each commit there as a host does, with the id that the run has in its store or its etcd.
 Tests: `a_sequential_runs_commit_uses_take_over_up`, and the one after it.
+
+**One damaged piece lost both copies,** since a name that was there was not copied. An independent test found that. Each start now reads both, and mends either: `a_sequential_run_mends_either_copy_of_its_checkpoint_from_the_other`.

@@ -54,15 +54,16 @@ impl SequentialServices {
         persist(list).await
     }
 
-    /// Copies such a checkpoint.
+    /// Copies such a checkpoint. If it `mends`, it reads what is there already, for which a run that is stopping has no time.
     pub async fn copy(
         from: &Store,
         to: &Store,
         checkpoint: CheckpointId,
         is_what_if: bool,
+        mends: bool,
     ) -> Result<(), Error> {
         let copy = async || {
-            from.copy_checkpoint(checkpoint, to).await.map_err(failed)?;
+            from.copy_checkpoint(checkpoint, to, mends).await.map_err(failed)?;
             to.note_interruption(checkpoint, is_what_if).await.map_err(failed)
         };
         persist(copy).await
@@ -77,7 +78,7 @@ impl SequentialServices {
     ) -> Result<(), Error> {
         let Some(store) = persist(async || self.0.own_store()).await? else { return Ok(()) };
         disk.claim(checkpoint.epoch).await.map_err(failed)?;
-        Self::copy(disk, &store, checkpoint, is_what_if).await
+        Self::copy(disk, &store, checkpoint, is_what_if, false).await
     }
 
     /// Commits one that has been uploaded. If it is the last commit, so that its line may be printed, the run's id is returned.

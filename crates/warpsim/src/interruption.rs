@@ -72,11 +72,17 @@ impl Sharing {
         let _slow = say_if_slow("--store and --etcd to be read".into(), |text| display::warn(&text));
         self.attempt("the run's last commit can't be read", async {
             for (store, checkpoint) in self.services.interruptions(self.is_what_if).await? {
-                // One that is here already may have lost pieces.
                 if Some(checkpoint) < latest {
                     break;
                 }
-                match SequentialServices::copy(&store, &self.disk()?, checkpoint, self.is_what_if).await {
+                let disk = self.disk()?;
+                let mend = |from, to| SequentialServices::copy(from, to, checkpoint, self.is_what_if, true);
+                let fetched = mend(&store, &disk).await;
+                // Either copy may be the sound one.
+                if Some(checkpoint) == latest {
+                    _ = mend(&disk, &store).await;
+                }
+                match fetched {
                     Ok(()) => break,
                     Err(error) => display::warn(&format!("a checkpoint in --store is passed over: {error}")),
                 }

@@ -60,7 +60,7 @@ impl Successor {
     ) -> Result<Arc<Self>, Failure> {
         let successor = Self::enter(out, job)?;
         if order.covers(host, || another_run_in(out, job).ok()?) {
-            replace_other_run(out, job, || Ok(()))?;
+            replace_other_run(out, job, Some(order.id), || Ok(()))?;
         }
         Ok(successor)
     }
@@ -163,6 +163,7 @@ fn put_back(out: &Path, may_go: impl Fn(&Path) -> bool) -> Result<(), Failure> {
 pub(crate) fn replace_other_run(
     out: &Path,
     job: &Job,
+    order: Option<u64>,
     trial: impl FnOnce() -> Result<(), Failure>,
 ) -> Result<Option<String>, Failure> {
     with_removable_run(out, job, |out| {
@@ -172,7 +173,9 @@ pub(crate) fn replace_other_run(
         // It is claimed under the lock, or another host would take it for abandoned.
         match set_aside::runs_in(out).iter().rfind(|run| has_job(run, job)) {
             Some(own) => set_aside::move_back(out, own).while_(&doing),
-            None => Claim::new(out, job).map(drop),
+            None => {
+                Claim::new(out, job).map(|_| order.into_iter().for_each(|id| set_aside::note_order(out, id)))
+            }
         }
     })
 }

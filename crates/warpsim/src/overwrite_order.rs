@@ -12,6 +12,8 @@ use warpsim_recovery::HostId;
 /// A run that began there after the launch is none that its user meant to replace. Clocks can't tell which came first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Overwrite {
+    /// Tells this launch's order from any other.
+    pub id: u64,
     /// The hosts that are started at the launch itself remove any.
     is_at_launch: bool,
     /// One that is started later removes only the run that the launcher has removed from its own folder.
@@ -23,7 +25,7 @@ pub(crate) struct Overwrite {
 impl Overwrite {
     /// It takes the name of the run that the launcher has removed, if any.
     pub fn new(replaced: Option<String>) -> Self {
-        Self { is_at_launch: true, replaced, done: BTreeSet::new() }
+        Self { id: warpsim_transport::random(), is_at_launch: true, replaced, done: BTreeSet::new() }
     }
 
     /// Takes note that every host has had its first try, and that these are at work.

@@ -115,6 +115,7 @@ fn run_in_folder(
     let heard = signals.clone();
     let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
     let (parent, order) = start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
+    let order_id = order.id;
     let outcome = start.run(parent, order, &successor);
     successor.settle();
     // An earlier command may have announced them, and those that a signal has saved are to be resumed from.
@@ -123,10 +124,11 @@ fn run_in_folder(
         && let Err(why) = &outcome
         && !successor.has_begun()
         && give_up(&out, job, why, keeps_checkpoints)
+        && is_new
         && let Some(machines) = machines
         && let Ok(settings) = common.settings(&scenario, "")
     {
-        machines.give_up(settings, keeps_checkpoints);
+        machines.give_up(settings, (!keeps_checkpoints).then_some(order_id), &heard);
     }
     outcome
 }
@@ -188,7 +190,7 @@ impl<'a> Start<'a> {
         drop(starting);
         let overwrite = arguments.overwrite.then(|| {
             let trial = || try_out(arguments, scenario, fleet.as_ref(), &self.signals);
-            let replaced = overwrite::replace_other_run(&out, &scenario.job, trial)?;
+            let replaced = overwrite::replace_other_run(&out, &scenario.job, None, trial)?;
             // The hosts may have a run to remove, though this folder has none.
             if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
                 overwrite::try_disk(&out, &scenario.job).and_then(|()| trial())?;

@@ -4,6 +4,7 @@
 //! warpsim-replaced/
 //!   1/, 2/, …   each is the folder of a whole run, and the last was set aside last
 //!   moving/     what the run in DIR lacks, if a move was cut short
+//!   order       the launch that has made the run in DIR anew, on a host's own disk
 //! ```
 //!
 //! The verdict leaves first and returns last, and the job the other way round. Nobody else may be using the folder.
@@ -20,6 +21,7 @@ use crate::failure::Failure;
 
 pub(crate) const REPLACED: &str = "warpsim-replaced";
 const MOVING: &str = "warpsim-replaced/moving";
+const ORDER: &str = "order";
 
 fn numbers_in(out: &Path) -> Vec<u64> {
     let folder = out.join(REPLACED);
@@ -43,10 +45,24 @@ pub(crate) fn is_moving(out: &Path) -> bool {
     out.join(MOVING).is_dir()
 }
 
+/// Notes which launch's order has had the folder's run made anew.
+pub(crate) fn note_order(out: &Path, order: u64) {
+    _ = directory::write(&out.join(REPLACED), ORDER, order.to_string());
+}
+
+pub(crate) fn is_by_order(out: &Path, order: u64) -> bool {
+    own::read_to_string(&out.join(REPLACED).join(ORDER)).is_ok_and(|noted| noted == order.to_string())
+}
+
+fn forget_order(out: &Path) -> io::Result<()> {
+    unless_absent(fs::remove_file(out.join(REPLACED).join(ORDER))).map(drop)
+}
+
 /// Sets the folder's run aside. The files that its user has added stay.
 pub(crate) fn move_out(out: &Path) -> io::Result<()> {
     let moving = out.join(MOVING);
     own::require(&out.join(REPLACED), 1)?;
+    forget_order(out)?;
     [&out.join(REPLACED), &moving].iter().try_for_each(|folder| own::make(folder))?;
     let take =
         |file: PathBuf| move_over(&file, &moving.join(file.strip_prefix(out).expect("it is inside")), true);
@@ -70,6 +86,7 @@ fn number_moved_files(out: &Path) -> io::Result<()> {
 
 /// Returns a `run` that has been set aside to a folder that has none.
 pub(crate) fn move_back(out: &Path, run: &Path) -> io::Result<()> {
+    forget_order(out)?;
     fs::rename(run, out.join(MOVING))?;
     sync([out.join(REPLACED)])?;
     make_whole(out)
@@ -105,6 +122,7 @@ pub(crate) fn remove_all(out: &Path) -> Result<(), Failure> {
             .or_else(|why| is_absent(&run.join(JOB)).then_some(()).ok_or(why))?;
         directory::remove_run(&run);
     }
+    _ = forget_order(out);
     _ = fs::remove_dir(out.join(REPLACED));
     Ok(())
 }

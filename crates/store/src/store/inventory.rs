@@ -83,13 +83,22 @@ impl Store {
         Ok(inventory)
     }
 
-    /// Gives another store what it lacks of a checkpoint and its rows. The record is written last.
-    pub async fn copy_checkpoint(&self, checkpoint: CheckpointId, to: &Self) -> Result<(), Error> {
-        let (commit, there) = (self.commit(checkpoint).await?, to.pieces().await?);
+    /// Gives another store what it lacks of a checkpoint and its rows, and if it `mends`, what is damaged there. The record is written last.
+    pub async fn copy_checkpoint(
+        &self,
+        checkpoint: CheckpointId,
+        to: &Self,
+        mends: bool,
+    ) -> Result<(), Error> {
+        let (commit, files) = (self.commit(checkpoint).await?, to.checkpoint_files().await?);
+        let pieces = to.pieces().await?.into_iter().map(FileId::Piece);
+        let there = &BTreeSet::from_iter(files.into_iter().map(FileId::Checkpoint).chain(pieces));
         let files = self.checkpoint_files().await?.into_iter().filter(|file| file.checkpoint == checkpoint);
-        let pieces = commit.rows.iter().flat_map(|rows| rows.ids()).filter(|piece| !there.contains(piece));
-        let ids = files.map(FileId::Checkpoint).chain(pieces.map(FileId::Piece));
-        let copies = ids.map(async |id| to.put(&self.get(id).await?).await);
+        let pieces = commit.rows.iter().flat_map(|rows| rows.ids()).map(FileId::Piece);
+        let copies = files.map(FileId::Checkpoint).chain(pieces).map(async |id| {
+            let is_there = there.contains(&id) && (!mends || to.get(id).await.is_ok());
+            if is_there { Ok(()) } else { to.put(&self.get(id).await?).await }
+        });
         stream::iter(copies).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
         to.record(&commit).await
     }

@@ -124,7 +124,7 @@ fn serve(
     // A local host's launcher has claimed this very folder.
     let was_removed = is_local && is_absent(&out.join(JOB));
     let successor = (!is_local).then(|| Successor::of_host(me, &config.overwrite, &settings)).transpose()?;
-    let on_commit = successor.as_ref().map(Successor::on_commit);
+    let on_commit = successor.as_ref().map(|successor| Arc::from(successor.on_commit()));
     let claim = Claim::hold(&out, &settings.job)?;
     if was_removed {
         claim.note_removal()?;
@@ -175,6 +175,7 @@ fn serve(
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler = RequestHandler {
             starts: Arc::default(),
+            on_commit: on_commit.clone(),
             only_sends_files: only_sends_files.clone(),
             first_start: login.start,
             stopped_at: stopped_at.clone(),
@@ -200,9 +201,6 @@ fn serve(
             let position = roster.iter().position(|(host, _)| *host == me);
             place_in_epoch = position.map(|position| (position as u32, roster.len() as u32));
         }
-        if let Some(StatusEvent { status: Status::Announcement(Announcement::Commit(_)), .. }) = status {
-            on_commit.iter().for_each(|call| call());
-        }
         if let Some(StatusEvent { status: Status::HandingOver | Status::EpochOver, .. }) = status {
             grace_period.note_hand_over();
         }
@@ -219,7 +217,7 @@ fn serve(
         on_start,
         on_status,
     );
-    if let Ok(Ending::Published(_) | Ending::Reached(_)) = ending {
+    if stopped_at.get().is_some() || matches!(ending, Ok(Ending::Published(_) | Ending::Reached(_))) {
         on_commit.iter().for_each(|call| call());
     }
     successor.inspect(|successor| successor.settle());
@@ -308,6 +306,8 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 #[derive(Clone)]
 struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
+    /// It is called whenever a launcher says that it has announced a commit.
+    on_commit: Option<Arc<dyn Fn() + Send + Sync>>,
     /// Whether the host has stopped, and is sending its last files.
     only_sends_files: Arc<AtomicBool>,
     /// The one that has started this host.
@@ -340,6 +340,7 @@ impl RequestHandler {
                 (protocol::WAIT_REQUEST, _) => self.launchers.note_sign_of_life(),
                 // What any other start says of the last commit may be from before this host lost its disk.
                 (_, Some(Update::Heard(last_commit))) => {
+                    self.on_commit.iter().filter(|_| last_commit > Some(Time::ZERO)).for_each(|call| call());
                     self.stop_handle.note_launcher(last_commit.filter(|_| login.start == self.first_start))
                 }
                 _ if starts.is_succeeded(login, now) => {}

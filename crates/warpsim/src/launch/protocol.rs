@@ -76,7 +76,8 @@ pub(super) enum Query {
     /// Whether a host with `--overwrite` could start. It comes with what tells the launcher's own folder from any other.
     Trial(Box<Settings>, Option<FolderMark>),
     /// The launch with `--overwrite` has failed before it began, so the run that it has set aside is to be put back.
-    GiveUp { settings: Box<Settings>, keeps_checkpoints: bool },
+    /// Checkpoints are given up only where the run was made anew by this `order`.
+    GiveUp { settings: Box<Settings>, order: Option<u64> },
     /// The hosts that the run has left there are to stop, and their files to be offered.
     Recall {
         out: PathBuf,

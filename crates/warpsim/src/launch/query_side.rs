@@ -24,7 +24,8 @@ pub(crate) fn answer_query() -> Result<(), Failure> {
         Some(Query::Trial(settings, mark)) => {
             say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
         }
-        Some(Query::GiveUp { settings, keeps_checkpoints }) => {
+        Some(Query::GiveUp { settings, order }) => {
+            let keeps_checkpoints = order.is_none_or(|id| !crate::set_aside::is_by_order(&settings.out, id));
             say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
         Some(Query::Recall { out, name, run }) => {

@@ -18,6 +18,7 @@ use crate::overwrite_order::FolderMark;
 use crate::preemption::StopSignals;
 
 const GIVING_UP: Duration = Duration::from_secs(15);
+const GIVING_UP_URGENTLY: Duration = Duration::from_secs(4);
 
 impl Fleet {
     /// Fails if any host would refuse the run, or if most can't be started.
@@ -47,10 +48,13 @@ impl Fleet {
     }
 
     /// Has each machine put its former run back. One that does not answer does so when that run's host next starts there.
-    pub fn give_up(&self, settings: Settings, keeps_checkpoints: bool) {
-        let mut logins = self.ask_all(&Query::GiveUp { settings: Box::new(settings), keeps_checkpoints });
+    pub fn give_up(&self, settings: Settings, order: Option<u64>, signals: &StopSignals) {
+        let _slow = say_if_slow("the hosts to put the former run back".into(), |text| display::warn(&text));
+        let mut logins = self.ask_all(&Query::GiveUp { settings: Box::new(settings), order });
         let (mut done, began) = (BTreeSet::new(), Instant::now());
-        while done.len() < self.count_hosts() && began.elapsed() < GIVING_UP {
+        while done.len() < self.count_hosts()
+            && began.elapsed() < if signals.is_urgent() { GIVING_UP_URGENTLY } else { GIVING_UP }
+        {
             done.extend(logins.poll::<bool>().map(|(host, _)| host));
         }
     }

@@ -36,3 +36,48 @@ fn overwriting_removes_nothing_if_a_host_refuses_its_own_disk() {
     assert_eq!(site.await_exit(0), Some(0));
     assert!(!has_old_run(&disks[0]));
 }
+
+#[test]
+fn a_launch_that_is_refused_removes_none_of_its_scenarios_earlier_commits() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let run = |site: &mut Site, flags: &str| {
+        site.flags = flags.into();
+        launch_on_own_disks(site);
+        let status = site.await_exit(0);
+        site.assert_no_process_is_left();
+        fs::remove_dir_all(site.disk(0)).unwrap();
+        status
+    };
+    assert_eq!(run(&mut site, "--until 20us"), Some(0));
+    let disks = [0, 1, 2].map(|host| site.path(&format!("disk-of-{}", site.wiring.address(host))));
+    let job = fs::read(disks[0].join("job.json")).unwrap();
+    for disk in &disks {
+        fs::create_dir_all(disk.join("warpsim-replaced/1")).unwrap();
+        fs::write(disk.join("warpsim-replaced/1/job.json"), "{}").unwrap();
+    }
+    assert_eq!(run(&mut site, "--until 10us --overwrite"), Some(2));
+    assert!(disks.iter().all(|disk| fs::read(disk.join("job.json")).unwrap() == job));
+}
+
+#[test]
+fn hosts_remove_the_old_run_once_their_launcher_has_announced_a_commit() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    site.flags = "--until 10us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.assert_no_process_is_left();
+    site.skip_lines();
+    site.flags = "--set seed=99 --overwrite".into();
+    launch_on_own_disks(&mut site);
+    site.await_line("commit", |_| true);
+    let disks = [0, 1, 2].map(|host| site.path(&format!("disk-of-{}", site.wiring.address(host))));
+    site.wait_until("it is removed", |_| {
+        disks.iter().all(|it| !it.join("warpsim-replaced").exists()).then_some(())
+    });
+}

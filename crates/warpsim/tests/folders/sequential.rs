@@ -110,6 +110,17 @@ fn a_sequential_runs_folder_remembers_the_store_that_has_its_commit() {
 }
 
 #[test]
+fn a_sequential_run_mends_either_copy_of_its_checkpoint_from_the_other() {
+    let desk = Desk::new();
+    let (_, mut saved) = interrupt(&desk, Signal::TERM, "--store store");
+    for harm in ["set out/hosts/0/*/rows/*; echo >$1", "set store/*/*/*/rows/*; echo >$1", "rm -r out"] {
+        desk.shell(harm);
+        let (run, next) = interrupt(&desk, Signal::TERM, "--store store");
+        assert_eq!(picoseconds(&run, "resumed"), [std::mem::replace(&mut saved, next)], "{harm}");
+    }
+}
+
+#[test]
 fn a_diagnostic_stands_whatever_until_is_given_later() {
     let desk = Desk::new();
     desk.write("bug.toml", include_str!("../../../../examples/protocol-bug.toml"));
