@@ -9,7 +9,8 @@ use std::slice::from_ref;
 use foldhash::HashMap;
 use warpsim_model::{Bytes, LpId, Time, touch};
 
-use super::crossing::{BufferId, Crossing, LinkId, Owner, Wiring};
+use super::crossing::{BufferId, Crossing, Owner, Wiring};
+use super::root::{LinkId, Reason, Root};
 use crate::Network;
 use crate::ids::{Channel, PortId};
 use crate::layout::placement::Node;
@@ -20,31 +21,6 @@ use crate::scenario::Queueing;
 /// packets take.
 const SLACK_SHARE: u64 = 10;
 const SLACK_PACKETS: u64 = 4;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Reason {
-    /// More wanted the link than it could carry.
-    Congested,
-    /// The buffer at its far end is too small for a credit's round trip.
-    ShortOfCredit,
-    Down,
-    Corrupting,
-    /// The router at its far end had no way on.
-    NoPath,
-}
-
-impl Reason {
-    /// Why a link itself has lost a packet.
-    pub fn of_loss(far_end: FarEnd, time: Time, network: &Network) -> Self {
-        if network.is_out(far_end, time) { Self::Down } else { Self::Corrupting }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Root {
-    pub link: LinkId,
-    pub reason: Reason,
-}
 
 /// The LP and the port that a link ends at.
 type FarEnd = (LpId, PortId);

@@ -4,9 +4,8 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use warpsim_model::Time;
 
-use super::back_pressure::Root;
-use super::crossing::LinkId;
-use super::flight::Hop;
+use super::crossing::Hop;
+use super::root::{LinkId, Root};
 use crate::ids::EntryId;
 
 /// Any link has a queue now and then. It is in trouble while more than so many packets wait for it, on average.

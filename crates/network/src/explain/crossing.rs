@@ -2,7 +2,7 @@
 
 use warpsim_model::{LpId, Time};
 
-use super::back_pressure::{Reason, Root};
+use super::root::{LinkId, Reason, Root};
 use crate::Network;
 use crate::event::Event;
 use crate::fabric::{Cargo, Carrier};
@@ -11,9 +11,6 @@ use crate::layout::placement::Node;
 use crate::link_layer::link::LinkKind;
 use crate::reduction::TreeId;
 use crate::report::bottleneck::LinkName;
-
-/// One direction of a link, by the LP and the port that send on it.
-pub type LinkId = (LpId, PortId);
 
 /// The buffer at the far end of a link. Only those of flits are told apart by their channels.
 pub type BufferId = (LinkId, Channel);
@@ -99,6 +96,18 @@ impl Crossing {
             reason: if self.is_replaying { Reason::Corrupting } else { Reason::Congested },
         }
     }
+}
+
+/// What a packet's record keeps of that.
+#[derive(Clone, Copy)]
+pub struct Hop {
+    pub link: LinkId,
+    pub kind: LinkKind,
+    pub ready: Time,
+    pub start: Time,
+    pub root: Option<Root>,
+    /// Whether it waited only for packets of its own message, as it would in an idle network.
+    pub is_own_wait: bool,
 }
 
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.

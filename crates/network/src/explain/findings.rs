@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use serde::Serialize;
 use warpsim_model::Time;
 
-use super::back_pressure::{Reason, Root};
-use super::crossing::{LinkId, Wiring};
+use super::crossing::Wiring;
 use super::flight::{Held, Journey};
+use super::root::{LinkId, Reason, Root};
 use super::tracer::Tracer;
 use crate::ids::EndpointId;
 use crate::layout::placement::Node;

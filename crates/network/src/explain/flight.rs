@@ -4,12 +4,11 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::Time;
 
-use super::back_pressure::Root;
 use super::blame::Evidence;
-use super::crossing::LinkId;
+use super::crossing::Hop;
+use super::root::{LinkId, Root};
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
-use crate::link_layer::link::LinkKind;
 use crate::report::Transmission;
 
 pub struct Flight {
@@ -41,17 +40,6 @@ pub enum Fate {
     Uneventful,
     Completed(EndpointId, Time),
     Lost(Root, Time),
-}
-
-#[derive(Clone, Copy)]
-pub struct Hop {
-    pub link: LinkId,
-    pub kind: LinkKind,
-    pub ready: Time,
-    pub start: Time,
-    pub root: Option<Root>,
-    /// Whether it waited only for packets of its own message, as it would in an idle network.
-    pub is_own_wait: bool,
 }
 
 /// A message that has begun to leave.

@@ -3,76 +3,15 @@
 //! Each flit takes its own time on a link, and has its own wait traced, since any of them can hold up a buffer. A packet is
 //! over when its last flit is, so its record goes with that one.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use warpsim_model::{Bytes, LpId};
 
-use foldhash::HashMap;
-use smallvec::SmallVec;
-use warpsim_model::{Bytes, LpId, Time};
-
-use super::back_pressure::Root;
 use super::blame::add;
-use super::crossing::{BufferId, Crossing, LinkId, MessageId, Owner};
+use super::crossing::{Crossing, Owner};
+use super::flit_records::Flit;
+use super::root::Root;
 use super::tracer::{News, Tracer};
 use crate::layout::placement::Node;
 use crate::report::{SentFlit, Transmission};
-
-#[derive(Default)]
-pub struct Flits {
-    /// Those of each data packet that are at a router, or on the link to it.
-    waiting: HashMap<(LpId, Transmission), VecDeque<Flit>>,
-    /// When the last flit that was sent to a buffer had left, and what has kept its packet from going faster.
-    latest: HashMap<BufferId, (Time, Option<Root>)>,
-    uplinks: HashMap<LinkId, Uplink>,
-}
-
-/// What has lately held up the link from an endpoint. A packet waits there for all the flits ahead of it, which meet
-/// several roots in turn.
-#[derive(Default)]
-struct Uplink {
-    /// Those of its last flit of data.
-    times: [Time; 2],
-    /// The picoseconds for which each root has kept it idle.
-    stalls: SmallVec<[(Root, u64); 4]>,
-}
-
-impl Uplink {
-    /// The root of most of a packet's `wait`. Stalls fade, so that they add up to no more than that.
-    fn main_root(&mut self, wait: Time) -> Option<Root> {
-        let kept = (wait.0 as f64 / self.stalls.iter().map(|&(_, stall)| stall as f64).sum::<f64>()).min(1.0);
-        self.stalls.retain(|(_, stall)| {
-            *stall = (*stall as f64 * kept) as u64;
-            *stall > 0
-        });
-        self.stalls.iter().max_by_key(|(_, stall)| stall).map(|&(root, _)| root)
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Flit {
-    message: MessageId,
-    buffer: BufferId,
-    /// When it is through the router's delay.
-    ready: Time,
-    /// What has kept its packet from coming faster.
-    brake: Option<Root>,
-}
-
-impl Flits {
-    pub fn expect(&mut self, place: (LpId, Transmission), flit: Flit) {
-        self.waiting.entry(place).or_default().push_back(flit);
-    }
-
-    /// Forgets a packet that a router discards, and returns the buffer that it came to.
-    pub fn discard(&mut self, place: (LpId, Transmission)) -> Option<BufferId> {
-        Some(self.waiting.remove(&place)?.front()?.buffer)
-    }
-
-    fn take(&mut self, place: (LpId, Transmission)) -> Option<Flit> {
-        let Entry::Occupied(mut flits) = self.waiting.entry(place) else { return None };
-        if flits.get().len() > 1 { flits.get_mut().pop_front() } else { flits.remove().pop_front() }
-    }
-}
 
 impl Tracer<'_> {
     pub(super) fn on_flit(&mut self, here: LpId, sent: SentFlit) {

@@ -8,11 +8,14 @@ mod blame;
 mod crossing;
 mod findings;
 mod flight;
+mod flit_records;
 mod flits;
 mod perfetto;
 mod reductions;
+mod root;
 mod text;
 mod tracer;
+mod trails;
 
 pub use findings::Findings;
 pub use tracer::{Note, Tracer};

@@ -3,68 +3,18 @@
 //! A switch sends a sum on when its last child's packet has come, so the sum goes on with that packet's trail. Each packet of a
 //! rank's result thus has the path that decided when it came: up from some rank, and down to this one.
 
-use foldhash::HashMap;
-use smallvec::SmallVec;
 use warpsim_model::{Bytes, LpId, Time};
 
-use super::back_pressure::{Reason, Root};
 use super::blame::{Charge, Evidence};
-use super::crossing::Owner;
-use super::flight::{Held, Hop, Journey};
+use super::crossing::{Hop, Owner};
+use super::flight::{Held, Journey};
+use super::root::{Reason, Root};
 use super::tracer::{News, Tracer};
+use super::trails::{OpenReduction, Trail};
 use crate::event::Manifest;
 use crate::layout::placement::Node;
 use crate::reduction::{Contribution, PieceId, Signal, TreeId};
 use crate::report::{Observation, SentPiece};
-
-#[derive(Default)]
-pub struct Reductions {
-    /// The ranks that wait for a result.
-    open: HashMap<RankId, OpenReduction>,
-    /// The packets that are on their way to a port, and those that wait to leave by one.
-    coming: HashMap<(LpId, PieceId), Box<Trail>>,
-    waiting: HashMap<(LpId, PieceId), Box<Trail>>,
-    completed: u32,
-}
-
-/// A tree, the tag of one of its reductions, and a rank.
-pub type RankId = (TreeId, u32, u32);
-
-struct OpenReduction {
-    created: Time,
-    vector: Bytes,
-    evidence: Evidence,
-}
-
-#[derive(Clone, Default)]
-pub struct Trail {
-    /// When the rank that it began at joined the reduction.
-    began: Time,
-    ready: Time,
-    /// The time that it has spent on links and in switches' delays.
-    transit: Time,
-    hops: SmallVec<[Hop; 8]>,
-    losses: Vec<(Root, Time)>,
-}
-
-impl Reductions {
-    pub fn expect(&mut self, place: (LpId, PieceId), trail: Box<Trail>) {
-        self.coming.insert(place, trail);
-    }
-
-    pub fn fail(&mut self, rank: RankId, root: Root, time: Time) {
-        self.open.entry(rank).and_modify(|open| open.evidence.note_loss(root, time));
-    }
-
-    pub fn join(&mut self, other: Self) {
-        self.open.extend(other.open);
-    }
-
-    /// Takes out those that never got their result, each with the time when it was created.
-    pub fn close(&mut self) -> impl Iterator<Item = (Time, Evidence)> {
-        self.open.drain().map(|(_, open)| (open.created, open.evidence))
-    }
-}
 
 impl Tracer<'_> {
     /// Takes an event of a reduction, which may have completed a rank's `result`.

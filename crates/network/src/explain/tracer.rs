@@ -10,12 +10,13 @@ use smallvec::SmallVec;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, Time, touch};
 
-use super::back_pressure::{Blocker, Links, Reason, Root};
+use super::back_pressure::{Blocker, Links};
 use super::blame::{Accounts, Charge, Evidence};
-use super::crossing::{BufferId, Crossing, MessageId, Owner, departure};
-use super::flight::{Fate, Flight, Held, Hop, Journey, OpenMessage};
-use super::flits::{Flit, Flits};
-use super::reductions::{RankId, Reductions, Trail};
+use super::crossing::{BufferId, Crossing, Hop, MessageId, Owner, departure};
+use super::flight::{Fate, Flight, Held, Journey, OpenMessage};
+use super::flit_records::{Flit, Flits};
+use super::root::{Reason, Root};
+use super::trails::{RankId, Reductions, Trail};
 use crate::design::idle_latency::{self, Stage};
 use crate::event::{Announcement, Event, Manifest};
 use crate::fabric::{AnySignal, Cargo, Carrier};

@@ -34,7 +34,7 @@ use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 pub use self::deadlock::Buffer;
 use self::quarters::Quarters;
 pub use self::stall::{SenderStalls, WindowStall};
-pub use self::traced::{SentFlit, SentPiece};
+pub use self::traced::{SentFlit, SentPiece, Transmission};
 use self::window::Window;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId, PortId};
@@ -246,14 +246,6 @@ pub enum Observation {
         bytes: u32,
         ends: Option<[EndpointId; 2]>,
     },
-}
-
-/// One sending of a data packet. A retry is another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Portable)]
-pub struct Transmission {
-    pub source: EndpointId,
-    pub sequence: u32,
-    pub sent: Time,
 }
 
 /// Where a device dropped a packet. A link is named by its far end.

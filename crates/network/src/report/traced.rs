@@ -2,9 +2,16 @@
 
 use warpsim_model::{LpId, Portable, Time};
 
-use super::Transmission;
-use crate::ids::{Channel, PortId};
+use crate::ids::{Channel, EndpointId, PortId};
 use crate::reduction::PieceId;
+
+/// One sending of a data packet. A retry is another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Portable)]
+pub struct Transmission {
+    pub source: EndpointId,
+    pub sequence: u32,
+    pub sent: Time,
+}
 
 #[derive(Clone, Copy, Debug, Portable)]
 pub struct SentFlit {
