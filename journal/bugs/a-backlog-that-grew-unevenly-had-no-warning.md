@@ -29,7 +29,7 @@ That version also asked for more bytes under way late than early. The condition 
 **What failed.** The bytes alone missed a sixth of the hot ports, and doubled the false warnings of the random fabrics. The time alone warned of a quarter of the short lists that were carried, for one late large message.
 
 **The law** asks for one doubling again. It can't ask for a warning at every one. Seed 275 doubles by chance at a load of 0.18, and falls back. In the first run of seed 766 nothing has happened yet.
-So the longer run must have a warning unless the tail has levelled off by eight times the length, and so must the shorter if its own tail had begun to grow.
+So the longer run must have a warning unless the tail has levelled off by eight times the length, and so must the shorter if its own tail had begun to grow. That holds for the seeds below 1,000, and for the new ones from 2,000 to 2,999.
 
 **Tests.** `laws_of_warnings.rs`, `a_short_stream_that_overloads_one_scale_up_port_has_a_warning`, `most_overloads_by_very_unequal_messages_have_a_warning`, `a_list_has_a_warning_though_few_of_its_messages_overload_a_link`.
 

@@ -86,13 +86,13 @@ impl Tails {
         (!verdicts.contains(&None) && !self.leave_messages_in_doubt(error)).then_some(false)
     }
 
-    /// Whether the slowest message is only the unluckiest of ever more, which all pass queues that have settled.
+    /// Whether the slowest message is only the unluckiest of ever more, whose queues grow by no more than chance.
     fn is_bad_luck(&self, error: f64) -> bool {
-        let ([.., early, _, last], [.., early_flow, _, flow]) = (&self.messages[..], &self.flows[..]) else {
+        let ([.., early, _, last], Some(flow)) = (&self.messages[..], self.flows.last()) else {
             return false;
         };
         last.wait <= (UNLUCKIEST * flow.wait).min(IN_PROPORTION * early.wait)
-            && flow.gain(early_flow, error / 2.0) <= 0.0
+            && grows(&self.flows, error / 2.0) == Some(false)
     }
 
     /// Whether their slowest messages call for another run, whatever single flows do.
