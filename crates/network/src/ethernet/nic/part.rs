@@ -19,8 +19,9 @@ pub struct Lane {
 impl Lane {
     /// A pair's connections are evenly spaced, and so take the planes in turn. As in a switch's hash, the class plays no part.
     #[inline]
-    pub fn first_entropy(self, [from, to]: [EndpointId; 2], network: &Network) -> u16 {
-        let pair = u64::from(from.0) << 32 | u64::from(to.0) << 8;
+    pub fn first_entropy(self, ends: [EndpointId; 2], network: &Network) -> u16 {
+        let [from, to] = network.placement.addresses.of(ends);
+        let pair = from << 32 | to << 8;
         let offset =
             (u32::from(self.number) << u16::BITS) / u32::from(network.nic().connections.unwrap_or(1));
         (mix(!mix(network.seed) ^ pair) as u16).wrapping_add(offset as u16)
