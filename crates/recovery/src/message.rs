@@ -110,10 +110,12 @@ pub(crate) struct Orders {
     pub evictions: u64,
     pub penalty: Option<Penalty>,
     pub failure_counts: FailureCounts,
+    /// How many hosts are to work in the next epoch, whoever leads that.
+    pub most_working: Option<usize>,
+    /// Why no more do, until the user has been told.
+    pub untold_limit: Option<WorkLimit>,
     pub epoch: EpochId,
     pub stage: Stage,
-    /// Whether hosts that have the plan may begin.
-    pub may_begin: bool,
     /// Whether the plan or the list of processes is left to [relays](crate::relay) for now.
     pub is_relayed: bool,
     /// What the authority held, once the epoch is sure not to begin before an announced commit.
@@ -125,6 +127,14 @@ pub(crate) struct Orders {
     pub to_record: Option<CheckpointId>,
     /// It comes without its pieces.
     pub to_announce: Option<CommitDelta>,
+}
+
+/// What keeps a run from giving work to all its hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WorkLimit {
+    StolenTime,
+    Parts,
+    Network,
 }
 
 /// Whether the hosts that answer a leader are enough to commit.
@@ -154,11 +164,14 @@ pub(crate) struct Term {
     pub number: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) enum Stage {
     #[default]
     ViewChange,
-    Starting,
+    /// Some members lack much of the plan. One that began while others had long to wait for theirs would take them for lost.
+    SendingPlan,
+    Loading,
+    /// All members have begun.
     Running,
 }
 
@@ -246,6 +259,13 @@ pub(crate) struct Work {
     pub failure: Option<Failure>,
     /// Every peer that it can't reach, or whose files it can't see.
     pub failed_peers: BTreeSet<HostId>,
+}
+
+impl Work {
+    /// Whether it has no line left to print, if this is the epoch's last commit.
+    pub fn has_printed(&self, commit: Option<&CommitDelta>) -> bool {
+        self.has_resumed && self.announced >= commit.map(CommitDelta::time)
+    }
 }
 
 /// One host's part of a checkpoint.

@@ -22,6 +22,7 @@ const FROM_STDIN: &str = "-";
 const PORTS: Range<u16> = 17_000..32_000;
 
 /// The hosts of a launch.
+#[derive(Clone)]
 pub(crate) struct Fleet {
     pub hosts: Hosts,
     /// The file that lists them, if it is to be read again at SIGHUP.
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     program: PathBuf,
 }
 
+#[derive(Clone)]
 enum LaunchMethod {
     /// The hosts are this process's children.
     Local,
@@ -63,6 +65,10 @@ impl Fleet {
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
+        Self::by_template(hosts, words)
+    }
+
+    pub(super) fn by_template(hosts: Hosts, words: Vec<String>) -> Result<Self, Failure> {
         Self::new(hosts, LaunchMethod::Template(words))
     }
 
@@ -91,9 +97,9 @@ impl Fleet {
         self.program_at((host, self.hosts[host].name.as_str()), is_for_shell)
     }
 
-    /// Whether it has a way to machines that it does not list.
-    pub(super) fn reaches_any_machine(&self) -> bool {
-        matches!(self.method, LaunchMethod::Template(_))
+    /// The words of its `--launch`, which is a way to machines that it does not list too.
+    pub(super) fn template(&self) -> Option<&[String]> {
+        if let LaunchMethod::Template(words) = &self.method { Some(words) } else { None }
     }
 
     /// Like [`Self::program_on`], for a host of this launch or of an earlier one.
@@ -101,8 +107,7 @@ impl Fleet {
         let (program, index) = (&self.program, host.0.to_string());
         match &self.method {
             LaunchMethod::Local => {
-                // Not the program's path, at which another build may have been installed since.
-                let mut command = Command::new("/proc/self/exe");
+                let mut command = warpsim_runtime::program_command();
                 // Ctrl-C is for the launcher alone: the last checkpoint needs the host.
                 command.arg0(program).process_group(0);
                 command

@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 use warpsim_catalog::RunId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Ending, Memory};
+use warpsim_recovery::{AuthorityKind, Ending, Memory, ProcessorTimes};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -58,6 +58,8 @@ pub(super) struct HostConfig {
     pub age: Duration,
     /// The processor time that the launcher has used before starting any host, as in loading the scenario.
     pub cpu: Duration,
+    /// What its hosts have said of theirs.
+    pub processor_times: ProcessorTimes,
     /// What the launcher knows of the run's past.
     pub launch: Launch,
     pub memory: Memory,
@@ -73,6 +75,8 @@ pub(super) struct HostConfig {
 pub(super) enum Query {
     /// Whether a host with `--overwrite` could start. It comes with what tells the launcher's own folder from any other.
     Trial(Box<Settings>, Option<FolderMark>),
+    /// The launch with `--overwrite` has failed before it began, so the run that it has set aside is to be put back.
+    GiveUp { settings: Box<Settings>, may_have_announced: bool },
     /// The hosts that the run has left there are to stop, and their files to be offered.
     Recall {
         out: PathBuf,

@@ -12,6 +12,8 @@ fn a_url_with_a_password_or_an_unknown_scheme_is_refused_and_not_repeated() {
     for flag in [
         "--store https://me:swordfish@127.0.0.1:1/bucket",
         "--store s3://key:swordfish/x@bucket/runs",
+        "--store s3:/bucket/runs",
+        "--store file:/runs",
         "--etcd http://me:swordfish@127.0.0.1:1",
         "--etcd me:swordfish@127.0.0.1:1",
         "--etcd ftp://127.0.0.1:1",
@@ -76,6 +78,18 @@ fn a_first_start_does_not_take_a_bare_mount_point_for_an_empty_store() {
     run_after("true").ends_with(1, "is not mounted");
     run_after("mount --bind disk shared").ends_with(0, "");
     assert!(!desk.path("shared/runs").exists() && desk.path("disk/runs").exists());
+}
+
+#[test]
+fn a_first_start_knows_a_bare_mount_point_by_its_unit_of_systemd() {
+    if !crate::other_users::has_root() {
+        return;
+    }
+    let (desk, mut command) = (Desk::new(), Command::new("unshare"));
+    desk.shell("mkdir -p shared run/systemd/system; printf '[Mount]\nWhere=%s\n' $PWD/shared >run/systemd/system/shared.mount");
+    command.args(["--mount", "sh", "-ec", "mount --bind run /run; exec \"$@\"", "-", WARPSIM]);
+    let run = desk.spawn(command, "run design.toml --workers 1 --until 5us --store shared/runs --out out");
+    run.finish().ends_with(1, "is not mounted");
 }
 
 /// Expected to fail: to a host with an empty disk, it is an empty store.
