@@ -58,3 +58,9 @@ A and C would pass the test, which has seven senders. With fifteen they spare no
 **The model has the hardware's clocks.** NVIDIA's [list of DCQCN parameters](https://networking-docs.nvidia.com/doca/archive/3-4-0/dcqcn-cc-parameters) gives a first alpha of 1023/1024, updated every 1 µs, and a cut of up to a half every 4 µs.
 Published listings of those adapters' firmware settings have an increase every 300 µs (`RPG_TIME_RESET`) and one fast recovery (`RPG_THRESHOLD`). They also count bytes towards an increase, which the model does not.
 In the reference runs of conweave-ns3, a flood of 32 takes 7,511 µs under DCQCN and 5,578 µs without it. No measurement of such a flood on hardware was found.
+
+### A lone flow behind a small buffer
+
+An independent test found that a lone `dcqcn` flow takes 689 µs, where its link's buffer allows 369, and then gets no `buffer_limited`. Its queue before that link is marked whenever a credit comes just as the link gets free.
+Leaving those packets unmarked gave 369 µs and the warning. But no flood across such a link was then marked either, and its victim took up to 405 µs for 47. That was not kept.
+`dcqcn_lets_a_lone_flow_have_all_that_small_buffers_allow` is expected to fail.

@@ -454,3 +454,28 @@ fn a_lone_flow_of_small_packets_fills_a_short_path() {
         }
     }
 }
+
+#[test]
+fn packets_that_a_flood_has_lost_are_sent_again_in_all_planes() {
+    let flood = under(&leaves_and_spines(4, "400Gbps"), "uet", "rccc")
+        .with("topology.planes = 2\nrouter.trimming = false\ntransport.load_balancing = 'oblivious'")
+        .with("links = { latency = { endpoint = '50ns', global = '1us' }, slow = [{ routers = [0, 4], factor = 0.5 }] }")
+        .traffic(&format!("kind = 'incast', endpoints.first = 4, to = [0], {}", at_once(1, "1MiB")));
+    // A timeout takes about 230 us. In a single plane, some packets are dropped again and wait for a second.
+    assert_within(microseconds(&flood.run(), 0), 350.0);
+}
+
+/// Expected to fail: the queue before the link that lacks buffer is marked, and `dcqcn` cuts too far.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn dcqcn_lets_a_lone_flow_have_all_that_small_buffers_allow() {
+    let pair = study(
+        "topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }
+         links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '750ns' } }
+         router = { delay = '100ns', buffer = '64KiB' }",
+    )
+    .flow(0, 1, &at_once(1, "16MiB"));
+    let [free, paced] =
+        ["none", "dcqcn"].map(|control| microseconds(&under(&pair, "roce", control).run(), 0));
+    assert_within(paced, 1.2 * free);
+}

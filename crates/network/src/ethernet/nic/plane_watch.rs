@@ -1,7 +1,7 @@
 //! How a connection that sprays finds out that a plane is dead, and that it is back.
 //!
-//! When a packet is lost, the planes in which no answer has lately come count as *silent*. They get no data, but a
-//! request in every timeout, until an answer comes in them. So a wrong guess costs a round trip.
+//! When a packet is lost, the planes in which no answer has lately come count as *silent*, unless they have carried a later one.
+//! They get no data, but a request in every timeout, until an answer comes in them. So a wrong guess costs a round trip.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
@@ -16,6 +16,8 @@ pub struct PlaneWatch {
 struct Plane {
     /// When its last answer came, or zero.
     heard_at: Time,
+    /// When the latest packet left that it is known to have carried.
+    carried_at: Time,
     /// While it is silent.
     next_request: Option<Time>,
 }
@@ -27,15 +29,24 @@ impl PlaneWatch {
 
     #[inline]
     pub fn hear(&mut self, plane: usize, now: Time) {
-        let before = std::mem::replace(&mut self.planes[plane], Plane { heard_at: now, next_request: None });
-        self.silent -= u32::from(before.next_request.is_some());
+        let plane = &mut self.planes[plane];
+        plane.heard_at = now;
+        self.silent -= u32::from(plane.next_request.take().is_some());
     }
 
-    /// A full window of lost packets silences the live planes too, so the one that was heard last is still trusted.
-    pub fn on_loss(&mut self, now: Time, timeout: Time) {
+    /// Notes that a packet has arrived which was `sent` then.
+    #[inline]
+    pub fn note_carried(&mut self, plane: usize, sent: Time) {
+        let latest = &mut self.planes[plane].carried_at;
+        *latest = sent.max(*latest);
+    }
+
+    /// For a packet that was `sent` then at the latest. A full window of lost packets silences the live planes too, so the one that was heard last is still trusted.
+    pub fn on_loss(&mut self, sent: Time, now: Time, timeout: Time) {
         let last = self.planes.iter().map(|plane| plane.heard_at).fold(Time(1), Time::max);
         let lately = now.saturating_sub(Time(timeout.0 / 2)).min(last);
-        for plane in self.planes.iter_mut().filter(|it| it.heard_at < lately && it.next_request.is_none()) {
+        let is_suspect = |plane: &Plane| plane.heard_at < lately && plane.carried_at <= sent;
+        for plane in self.planes.iter_mut().filter(|it| is_suspect(it) && it.next_request.is_none()) {
             plane.next_request = Some(now);
             self.silent += 1;
         }

@@ -409,6 +409,9 @@ impl Connection {
             Recovery::GoBackN(state) => state.on_ack((ack, packet), progress, queue, now)?,
         };
         self.recycle_entropy(ack);
+        if let (Some(watch), Some(round_trip)) = (&mut self.congestion.watch, feedback.round_trip) {
+            watch.note_carried(ack.input.index(), now - round_trip);
+        }
         self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
         if packet > self.progress.unacknowledged && nic.design.takes_gaps_for_losses && !ack.has(Flag::Probe)
         {
@@ -472,7 +475,7 @@ impl Connection {
             && (now - self.profile_taken).0 > self.timeout.0 / 2
             && let Some(watch) = &mut self.congestion.watch
         {
-            watch.on_loss(now, self.timeout);
+            watch.on_loss(now, now, self.timeout);
         }
         feedback.round_trip = self.on_present_path(feedback, now).map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);

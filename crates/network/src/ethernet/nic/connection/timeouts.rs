@@ -140,7 +140,7 @@ impl Connection {
             self.window = self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
             self.congestion.frozen_until = now + design.freeze;
             if let Some(watch) = &mut self.congestion.watch {
-                watch.on_loss(now, self.timeout);
+                watch.on_loss(cutoff, now, self.timeout);
             }
         } else {
             ensure!(
