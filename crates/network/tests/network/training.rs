@@ -4,6 +4,9 @@ use crate::study::*;
 
 /// A layer's forward pass with one sequence of 128 tokens and 256 elements, at a million million operations a second.
 const LAYER_PS: u64 = 128 * (24 * 256 * 256 + 4 * 128 * 256);
+/// The scores of its attention, which the backward pass computes again: FlashAttention's takes 2.5 times its forward pass.
+const SCORES_PS: u64 = 2 * 128 * 128 * 256;
+const BOTH_PASSES_PS: u64 = 3 * LAYER_PS + SCORES_PS;
 const ACTIVATION: u64 = 128 * 256 * 2;
 
 fn training(keys: &str) -> Study {
@@ -26,7 +29,7 @@ fn a_pipeline_of_p_stages_with_m_micro_batches_has_a_bubble_of_p_less_one_over_m
     for (p, m) in [(1, 3), (2, 1), (4, 2), (4, 4), (4, 9), (8, 32)] {
         let [iteration, exposed] =
             times(&ideal(&format!("layers = 8, batch = {m}, parallel.pipeline = {p}, iterations = 2")));
-        assert_near(iteration - exposed, (3 * m * 8 / p * LAYER_PS) as f64, 1e-9);
+        assert_near(iteration - exposed, (m * 8 / p * BOTH_PASSES_PS) as f64, 1e-9);
         let bubble = exposed / (iteration - exposed);
         assert!((bubble - (p - 1) as f64 / m as f64).abs() < 1e-4, "{bubble} with p = {p} and m = {m}");
     }
@@ -73,7 +76,7 @@ fn gradients_are_reduced_while_earlier_layers_compute_so_only_the_last_is_expose
     let [alone, _] = times(&switch(2).traffic("kind = 'allreduce', size = '1536KiB'").run());
     let [iteration, exposed] = times(&training("layers = 6, batch = 2, parallel.data = 2").run());
     assert!(alone < 2.0 * LAYER_PS as f64);
-    assert_eq!([iteration, exposed], [(18 * LAYER_PS) as f64 + alone, alone]);
+    assert_eq!([iteration, exposed], [(6 * BOTH_PASSES_PS) as f64 + alone, alone]);
 }
 
 #[test]
@@ -138,7 +141,7 @@ fn interleaving_divides_the_bubble_and_multiplies_the_sends() {
         let run = ideal(&format!(
             "layers = 24, batch = {m}, parallel.pipeline = {p}, interleave = {v}, iterations = 2"
         ));
-        assert_near(times(&run)[0], (3 * 24 / (p * v) * (m * v + p - 1) * LAYER_PS) as f64, 1e-5);
+        assert_near(times(&run)[0], (24 / (p * v) * (m * v + p - 1) * BOTH_PASSES_PS) as f64, 1e-5);
         assert_eq!(run.count("traffic/0/sends"), 2 * 2 * m * (p * v - 1));
     }
 }
@@ -152,7 +155,7 @@ fn any_number_of_layers_and_micro_batches_is_computed_and_reduced_exactly_once()
                 2 * m
             ));
             let [iteration, exposed] = times(&run);
-            assert_near(iteration - exposed, (3 * m * layers * LAYER_PS) as f64 / p as f64, 1e-6);
+            assert_near(iteration - exposed, (m * layers * BOTH_PASSES_PS) as f64 / p as f64, 1e-6);
             assert_eq!(run.count("traffic/0/collectives"), layers * [3 * m, 1, 2][m as usize % 3]);
         }
     }
@@ -184,7 +187,10 @@ fn only_the_first_gather_and_the_last_scatter_of_sharded_weights_are_exposed() {
 #[test]
 fn a_context_group_shares_the_computing_and_exchanges_keys_and_values() {
     let run = training("layers = 1, batch = 1, parallel.context = 4, heads = 4, kv_heads = 1").check();
-    assert_eq!(times(&run)[0] - times(&run)[1], (3 * 128 * (21 * 256 * 256 + 4 * 128 * 256) / 4) as f64);
+    assert_eq!(
+        times(&run)[0] - times(&run)[1],
+        ((3 * 128 * (21 * 256 * 256 + 4 * 128 * 256) + SCORES_PS) / 4) as f64
+    );
     assert_eq!(run.count("bytes_delivered"), 3 * 3 * (2 * ACTIVATION / 4) + 6 * 21 * 256 * 256);
 }
 
@@ -239,7 +245,7 @@ fn skewed_experts_get_tokens_by_a_zipf_law_but_none_gets_a_token_twice() {
         let block = (128 * 16 * 256 * 256) as f64;
         assert_near(
             times(&ideal(&keys))[0],
-            3.0 * (LAYER_PS as f64 + (4.0 * shares[3] * k as f64 - 1.0) * block),
+            3.0 * (LAYER_PS as f64 + (4.0 * shares[3] * k as f64 - 1.0) * block) + SCORES_PS as f64,
             1e-3,
         );
     }
@@ -273,9 +279,7 @@ fn llama_3_loses_as_much_by_halving_its_replicas_batches_as_its_report_says() {
     assert_near(small / large, 400.0 / 430.0, 0.03);
 }
 
-/// Expected to fail: long sequences come out faster than short ones, perhaps since attention computes at the rate of all else.
 #[test]
-#[should_panic(expected = "long sequences are too fast")]
 fn long_sequences_get_fewer_operations_a_second_than_short_ones_as_in_llama_3s_report() {
     // Two layers of its 405B model, with as many micro-batches as on 16,384 GPUs. There it reports 400 and 380 TFLOP/s.
     let study = Study::whole(include_str!("../../../../examples/llama3.toml")).with(

@@ -77,7 +77,10 @@ pub fn job(
         model.feed_forward(0.0, tokens),
     ];
     let [attention, own, routed] = operations.map(|operations| entry.host_costs().computing(operations / t));
-    let attention = Some(Work::Compute { own: attention, routed: 0.0 });
+    // The scores are too many to keep, so a backward pass computes them again, as FlashAttention does. All its work is doubled.
+    let scores = entry.host_costs().computing(model.scores(tokens * sequence) / t);
+    let [attention, attention_back] =
+        [attention, attention + scores / 2.0].map(|own| Some(Work::Compute { own, routed: 0.0 }));
     let feed_forward = Some(Work::Compute { own, routed });
     let sum = collective(Allreduce, model.bytes(tokens * model.hidden), &[Tensor], None);
     let routed = model.bytes(tokens * model.experts_per_token * model.hidden / t);
@@ -97,7 +100,7 @@ pub fn job(
     let micro_batches = f64::from(schedule.micro_batches) * c * e * f64::from(grid.degree(Data));
     let training = Training {
         forward: present(&[gather, attention, sum, there, feed_forward, back, sum]),
-        backward: present(&[there, feed_forward, back, sum, gather, attention, scatter, sum]),
+        backward: present(&[there, feed_forward, back, sum, gather, attention_back, scatter, sum]),
         gathers: if is_sharded { of_weights(Allgather, model.element) } else { Vec::new() },
         reductions: of_weights(if is_sharded { ReduceScatter } else { Allreduce }, gradient),
         activation_slice: model.bytes(tokens * model.hidden / t),

@@ -57,7 +57,7 @@ pub struct Transformer {
     pub kv_width: f64,
     pub attention_weights: f64,
     /// The elements of a token's queries and of its values, in all heads together.
-    heads_width: f64,
+    heads_width: [f64; 2],
     /// Of the feed-forward blocks that every token goes through.
     pub dense_weights: f64,
     /// Of one expert that tokens are routed to. A dense model has none.
@@ -92,7 +92,8 @@ impl Transformer {
         let kv_width = size("kv_width", kv_width, 2.0 * hidden * kv_share)?;
         let attention = preset.attention_weights.filter(|_| given.kv_heads.is_none());
         let head = given.preset.and_then(Preset::head_width).filter(|_| given.kv_heads.is_none());
-        let heads_width = head.map(|head| size("heads", value(|it| it.heads), 1.0).map(|heads| heads * head));
+        let heads_width =
+            head.map(|head| size("heads", value(|it| it.heads), 1.0).map(|heads| head.map(|it| heads * it)));
         let attention = given.attention_weights.or(attention);
         let matrices = if given.gated.or(preset.gated) == Some(true) { 3.0 } else { 2.0 };
         let block = matrices * hidden * size("feed_forward", value(|it| it.feed_forward), 4.0 * hidden)?;
@@ -104,7 +105,7 @@ impl Transformer {
             hidden,
             kv_width,
             attention_weights: size("attention_weights", attention, hidden * (2.0 * hidden + kv_width))?,
-            heads_width: heads_width.unwrap_or(Ok(2.0 * hidden))?,
+            heads_width: heads_width.unwrap_or(Ok([hidden; 2]))?,
             dense_weights: block * (f64::from(shared) + f64::from(experts == 1)),
             expert_weights: block * f64::from(experts > 1),
             experts: experts as u32,
@@ -116,7 +117,12 @@ impl Transformer {
 
     /// The operations of a layer's attention, for so many tokens that look at so many `pairs` of tokens in all.
     pub fn attention(&self, tokens: f64, pairs: f64) -> f64 {
-        2.0 * tokens * self.attention_weights + 2.0 * pairs * self.heads_width
+        2.0 * tokens * self.attention_weights + self.scores(pairs) + 2.0 * pairs * self.heads_width[1]
+    }
+
+    /// Those of them that multiply queries by keys.
+    pub fn scores(&self, pairs: f64) -> f64 {
+        2.0 * pairs * self.heads_width[0]
     }
 
     /// The operations of a layer's feed-forward blocks, for a rank's own tokens, and as many as its experts serve in full.

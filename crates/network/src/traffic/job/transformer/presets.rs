@@ -34,8 +34,8 @@ impl Preset {
     }
 
     /// The elements of one head's query and value, unless the heads share out `hidden` for each.
-    pub fn head_width(self) -> Option<f64> {
-        matches!(self, Self::DeepSeek).then_some(192.0 + 128.0)
+    pub fn head_width(self) -> Option<[f64; 2]> {
+        matches!(self, Self::DeepSeek).then_some([192.0, 128.0])
     }
 
     /// Those of its keys for training that the type has.
