@@ -17,9 +17,9 @@ In `examples/simai.toml` the full tree now waits 400 µs and not 727, so a taper
 Both are mended: `the_default_takes_no_hop_within_a_server_that_has_no_switch_for_free`, `the_default_of_two_ranks_overrates_no_slow_link_between_them`.
 Random scenarios with several ranks on an endpoint gave three more defaults that are 1.5 to 1.7 times too slow. Those were not looked into.
 
-## Not fixed: the double tree's lockstep
+## Two failed attempts at the double tree
 
-A large `double-tree` takes 1.44 times its formula. One fix was tried: a chunk is waited for one or two steps after it is sent. These are times over the formula's, for 30 ranks on a switch:
+[A third worked](double-tree-sent-whole-chunks.md). A large `double-tree` took 1.44 times its formula. One fix was tried: a chunk is waited for one or two steps after it is sent. These are times over the formula's, for 30 ranks on a switch:
 
 | steps of slack | 15 MB, credits of 32 KiB | credits of 4 MiB | RoCE | 1.2 MB, RoCE |
 | --- | --- | --- | --- | --- |
@@ -39,9 +39,7 @@ These are for 30 ranks at 100 Gb/s, with the default packets:
 
 None of twelve cases got worse, but it misses the bound too, so it was taken out. The likely reason is that a NIC interleaves a step's messages.
 Making each turn a step of its own is untried: it would cost four latencies where there is now one.
-The expected failure is `a_large_double_tree_takes_the_time_of_its_formula`.
 
-## Not fixed: `direct` above 128 ranks
+## `direct` above 128 ranks
 
-The limit is deliberate, and `docs/jobs.md` states it. Any limit has a step, and without one a large job would by default have p² messages under way. Removing the step needs a new algorithm, with a bounded number of peers in each of a few steps.
-The expected failure is `the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks`.
+It was left out then, since a large job would have p² messages under way. [It is now a candidate](defaults-went-by-crude-formulas.md).

@@ -11,9 +11,9 @@ But a direct gather has only the root's link to wait for, and the first steps of
 
 **Cost.** These defaults move. Of 400 other random collectives on trees, dragonflies and tori, 50 became quicker, by up to 3.1 times, and three slower, by up to 1.29.
 
-## Not fixed
+## Left open then
 
-Four of the thousand seeds still break the law. Each case has an expected failure in `laws_of_algorithms.rs`.
+Four of the thousand seeds still broke the law. [A new estimate](defaults-went-by-crude-formulas.md) has since fixed them.
 
 | seeds | the default takes | why |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ One of no length goes ahead of it, since what that releases is ready at the same
 **Checked independently.** The fix broke twice.
 
 - A computation still went ahead of a send that the start of another computation made ready, so the order of lines doubled a schedule's time. Now those whose start an operation on another cpu waits for start first. Each cpu keeps its own order.
-  The test is `and_after_one_that_the_start_of_another_computation_makes_ready`.
+  The test is `a_computation_goes_after_a_send_that_the_start_of_another_computation_makes_ready`.
 - Each event looked at every pair of cpu and nic for which something waited, so 16,000 sends on as many cpus took 19.5 s to simulate, where they had taken 0.07. Now the head of a line is kept at the resource that blocks it, and is looked at only when that comes free.
   The test is `many_cpus_that_wait_for_one_nic_take_about_as_long_to_simulate_as_one`.
 

@@ -14,5 +14,4 @@
 
 **Cost.** These figures move. A scenario whose `prefill` or `decode` lay outside its `endpoints` is refused.
 
-**Not fixed.** Congestion still does not lengthen a Chakra send, and two flows that are hashed to one plane are timed as if they were not. That needs every kind of NIC to tell a job when a message has left, which is a new feature.
-Waiting for acknowledgements, as GOAL traces do, would add a round trip to every send, and does nothing without a reliable transport. The expected failure is `a_chakra_send_takes_twice_as_long_behind_as_many_bytes_of_other_traffic`.
+Congestion still did not lengthen a Chakra send. [Its fix](congestion-never-lengthened-a-chakra-send.md) replaced the timing by planes above.

@@ -10,7 +10,7 @@ Renumbering the endpoints changes nothing where each pair has one path. Elsewher
 **Cause.** An endpoint's number goes into the hashes that choose paths, planes and entropies, and seeds its NIC's random numbers.
 A fix would look up positions for each packet, or number the endpoints afresh inside the model.
 
-**Test.** `renumbering_a_files_endpoints_draws_no_other_paths`, which is expected to fail.
+**Test.** `renumbering_a_files_endpoints_draws_no_other_paths`. It has [since been fixed](graphs-redrew-traffic-and-paths.md).
 
 ## A tail that doubles can lack its warning
 

@@ -12,5 +12,4 @@
 
 **Cost.** A frame that cuts through to a faster link takes one more event, and such a tree's switches are not cut into slices. Neither was timed.
 
-**Still open.** A graph's switches are put in order by latency, and endpoints draw by their place. So an unused link's length can redraw random traffic, as another seed would.
-Drawing by number would change most graphs' results, and was not tried. See `the_length_of_an_unused_link_does_not_redraw_a_graphs_traffic`.
+An unused link's length could still redraw a graph's traffic, which was [fixed later](graphs-redrew-traffic-and-paths.md).

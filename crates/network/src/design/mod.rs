@@ -374,6 +374,7 @@ impl Network {
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
+                has_waypoints: self.routing.waypoints_from < u64::MAX,
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);

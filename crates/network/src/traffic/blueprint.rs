@@ -11,7 +11,7 @@ use super::volume::{Cost, LONGEST};
 use super::workload::Sequencing;
 use crate::design::shortest_path;
 use crate::endpoint::host_costs::HostCosts;
-use crate::ids::{EndpointId, EntryId};
+use crate::ids::{EndpointId, EntryId, PortId, RouterId};
 use crate::layout::numbering::Numbering;
 use crate::layout::placement::Placement;
 use crate::layout::servers::Servers;
@@ -38,6 +38,7 @@ pub struct Fabric<'a> {
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
+    pub has_waypoints: bool,
 }
 
 /// How far one endpoint is from another in the fabric.
@@ -45,8 +46,11 @@ pub struct Fabric<'a> {
 pub(super) struct Distance {
     /// The picoseconds in links and routers.
     pub latency: f64,
-    /// How many times as long a message takes on the wire, if every endpoint sends as far.
-    pub crowding: f64,
+    /// The endpoint whose NIC it leaves by.
+    pub gateway: EndpointId,
+    /// The first router and the last. Each has a share of the links between routers, of which a message takes so many times
+    /// its time on the wire.
+    pub crowding: [(RouterId, f64); 2],
     /// How many times as long it takes on its sender's links as on the fastest endpoint's.
     pub slowness: f64,
 }
@@ -268,14 +272,11 @@ impl<'a> Blueprint<'a> {
     pub(super) fn distance(&self, from: EndpointId, to: EndpointId) -> Distance {
         let Fabric { topology, placement, links, servers, .. } = self.fabric;
         let forwarder = servers.through_switch(from, to).filter(|&forwarder| forwarder != to);
-        let path =
-            shortest_path::links([forwarder.unwrap_or(from), to], topology, placement).unwrap_or_default();
+        let gateway = forwarder.unwrap_or(from);
+        let path = shortest_path::links([gateway, to], topology, placement).unwrap_or_default();
         let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
-        let in_links: f64 = path.iter().map(|&link| links[link].latency.0 as f64).sum();
-        let in_routers: f64 = path.iter().rev().skip(1).map(|&link| links[link].delay.0 as f64).sum();
-        // A link that is twice as fast as the endpoint's own counts as half a hop. A slower one counts as one, since
-        // this takes every endpoint to send, which overstates the crowding of a small group.
-        let weight = |&link| (links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64).min(1.0);
+        // A link that is twice as fast as the endpoint's own counts as half a hop.
+        let weight = |&link| links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64;
         let (shape, hops): (_, f64) = (topology.shape(), path.iter().skip(1).rev().skip(1).map(weight).sum());
         let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
         let crowding = flows_on_link * f64::from(placement.planes);
@@ -285,10 +286,21 @@ impl<'a> Blueprint<'a> {
             .map_or(self.given_bandwidth(), |&link| links.full_rate(link) * placement.planes.into());
         let slowness = (self.given_bandwidth().0 as f64 / own.0 as f64).max(1.0);
         Distance {
-            latency: forwarding.0 as f64 + in_links + in_routers,
-            crowding: crowding.max(1.0),
+            latency: forwarding.0 as f64 + shortest_path::latency(&path, links).0 as f64,
+            gateway,
+            crowding: [gateway, to]
+                .map(|end| placement.home(end).0)
+                .map(|router| (router, crowding / f64::from(topology.endpoints_at(router)))),
             slowness,
         }
+    }
+
+    /// Outputs that a message can't avoid, each with how many times its [`Cost`] it takes there. Waypoints can avoid any.
+    pub(super) fn outputs(&self, ends: [EndpointId; 2]) -> impl Iterator<Item = ((RouterId, PortId), f64)> {
+        let Fabric { topology, placement, links, bandwidth, has_waypoints, .. } = self.fabric;
+        let in_a_plane = bandwidth.0 as f64 / f64::from(placement.planes);
+        let shares = shortest_path::shares(ends, topology, placement).take_while(move |_| !has_waypoints);
+        shares.map(move |(output, link, share)| (output, share * in_a_plane / links[link].bandwidth.0 as f64))
     }
 
     /// No message may be larger.

@@ -39,9 +39,7 @@ fn the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one() {
     );
 }
 
-// Expected to fail: above 128 ranks `direct` is no candidate, as in libraries, which keep fewer connections.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
     let study = Study::new("topology = { kind = 'clos', children = [13, 10], parents = [1, 13] }")
         .with("routing.kind = 'adaptive'");
@@ -50,6 +48,18 @@ fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
         time(&study, "allreduce", 2, ", algorithm = 'direct'"),
         0.5,
     );
+}
+
+/// Expected to fail: `direct` is no candidate where its messages would take gigabytes of memory.
+#[test]
+#[should_panic(expected = "times the formula of direct")]
+fn the_default_allreduce_of_6000_ranks_on_long_links_is_near_direct() {
+    let study = Study::new("topology = { kind = 'clos', children = [60, 100], parents = [1, 60] }")
+        .with("links.latency.global = '50us'\ntransport.retransmit_after = '10ms'");
+    // Each of its two steps takes two long links, and a packet of 51 bytes to each other rank.
+    let direct = 2.0 * (100e6 + 5999.0 * 51.0 * 80.0) / PACKET_PS as f64;
+    let excess = time(&study, "allreduce", 1, "") / direct;
+    assert!(excess < 1.5, "it takes {excess} times the formula of direct");
 }
 
 #[test]

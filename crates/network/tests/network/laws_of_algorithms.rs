@@ -32,7 +32,6 @@ fn excess(study: &Study, entry: &str) -> Option<String> {
         .then(|| format!("the default takes {:.2} times {name} for {entry}", default / best))
 }
 
-/// Of the first thousand seeds, 369, 551, 640 and 646 break it. The expected failures below are those cases; the first two are alike.
 #[test]
 fn a_default_algorithm_takes_at_most_half_as_long_again_as_the_best() {
     check(|fabric| {
@@ -51,17 +50,13 @@ fn assert_no_excess(study: &Study, keys: &str) {
     assert_eq!(excess(study, &format!("kind = 'collective', {keys}")), None);
 }
 
-/// Expected to fail: the estimate has every level of the trees busy in every step, though there is only one chunk.
 #[test]
-#[should_panic(expected = "times double-tree")]
 fn the_default_allreduce_of_a_small_vector_on_shared_endpoints_is_near_the_double_tree() {
     let study = tree(3, 2).with("links = { bandwidth = '100Gbps', latency.global = '500ns' }");
     assert_no_excess(&study, "operation = 'allreduce', size = '2103B', ranks_per_endpoint = 4");
 }
 
-/// Expected to fail: the estimate has all of a step's messages cross the taper together, so it keeps `direct`.
 #[test]
-#[should_panic(expected = "times binomial")]
 fn the_default_scatter_on_a_taper_is_near_the_tree_that_uses_all_of_the_roots_nics() {
     let study = tree(3, 2).with(SERVERS).with("servers.rails = false");
     let study =
@@ -69,10 +64,43 @@ fn the_default_scatter_on_a_taper_is_near_the_tree_that_uses_all_of_the_roots_ni
     assert_no_excess(&study, "operation = 'scatter', size = '558890B', ranks_per_endpoint = 4");
 }
 
-/// Expected to fail: it keeps `multi-ring`.
 #[test]
-#[should_panic(expected = "times hierarchical")]
 fn the_default_broadcast_of_a_middling_vector_among_twelve_servers_is_near_hierarchical() {
     let study = tree(3, 4).with(SERVERS).with("links.latency.global = '500ns'\nservers.endpoints = 2");
     assert_no_excess(&study.with("servers.rails = false"), "operation = 'broadcast', size = '92791B'");
+}
+
+#[test]
+fn the_default_gather_has_each_sender_pay_its_own_overhead() {
+    assert_no_excess(
+        &tree(16, 8).with("host.message_overhead = '1us'"),
+        "operation = 'gather', size = '1KiB'",
+    );
+}
+
+#[test]
+fn servers_that_have_no_switch_do_not_slow_the_default_broadcast() {
+    assert_no_excess(&tree(4, 8).with("servers.endpoints = 8"), "operation = 'broadcast', size = '512KiB'");
+}
+
+#[test]
+fn default_rooted_collectives_suit_shared_endpoints_on_rails() {
+    let study = tree(8, 8).with(SERVERS).with("links.latency.global = '1us'\nrouter.delay = '100ns'");
+    assert_no_excess(
+        &study,
+        "operation = 'gather', size = '2KiB', endpoints.count = 8, ranks_per_endpoint = 4",
+    );
+    let dealt = Vec::from_iter(0..8).repeat(8);
+    assert_no_excess(&study, &format!("operation = 'reduce', size = '512KiB', endpoints.list = {dealt:?}"));
+}
+
+#[test]
+fn the_default_on_a_mesh_knows_that_flows_meet_on_its_links() {
+    let study = Study::whole(
+        "topology = { kind = 'mesh', dimensions = [4, 4], endpoints_per_router = 2 }
+         links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', local = '100ns' } }
+         router = { delay = '300ns', buffer = '128KiB' }",
+    );
+    assert_no_excess(&study, "operation = 'allgather', size = '1400kB'");
+    assert_no_excess(&study, "operation = 'broadcast', size = '160kB'");
 }

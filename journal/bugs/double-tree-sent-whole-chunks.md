@@ -1,0 +1,20 @@
+# A large double tree took up to 1.75 times its formula
+
+**Found by** the project's own measurements, and by an independent test of the network model: 64 MiB among 30 ranks on one idle switch.
+
+**Cause.** Not the trees' lockstep, at which [two earlier attempts](collectives-far-from-the-wire.md) aimed. A credit NIC sends one whole message after another, and a chunk was four times the switch's buffer.
+When two ranks sent to a third, both were slowed to half the rate, while their other peers got nothing. That is head-of-line blocking.
+
+To show it, the same steps were written out as a GOAL schedule, still in lockstep, and with each chunk cut up. These are times over the formula's:
+
+| a rank's peers take turns after | credits | RoCE |
+| --- | --- | --- |
+| a chunk of 16 packets | 1.73 | 1.28 |
+| two packets | 1.08 | 1.04 |
+| one packet | 1.02 | 1.03 |
+
+**Fix.** A step's chunks go to its peers in turn, in slices of whole packets and at least 8 KiB: `traffic/job/slices.rs`. Slices grow with `host.message_overhead`, so that the host keeps up.
+
+**Test.** `a_large_double_tree_takes_the_time_of_its_formula`, which was an expected failure. The bound of `a_double_tree_sends_each_vector_twice_in_few_steps` is back from seven chunks a step to the formula's four.
+
+**Cost.** A double tree has more messages, with the same packets. A slice is below most sizes from which a rendezvous begins.
