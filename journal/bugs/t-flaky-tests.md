@@ -48,9 +48,9 @@ It [failed once more](../version-29.md), which is still not explained. One guess
 ## Searches in the suite `folders`
 
 Four of them passed the deadline of 240 s beside other suites. Such a search is 23 runs, one after another, and 5 s of user time. With a compiler on the same four cores it took 20 to 30 s.
-The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. Other commands have it as before.
+The deadline is there to catch a hang, so it now holds for each load that a search prints, up to twenty of them. The whole search has the 240 s in processor time, which a busy machine does not use up. Other commands have it as before.
 
 ## A move to one host
 
 `a_run_with_thin_rounds_moves_to_one_host_by_itself_…` failed once in the whole suite: after the line that told of the move, the next epoch still had workers on several hosts. Its log was not kept, and 73 runs of it alone passed.
-By a reading of `leader/supervision.rs`, a move is forgotten if its epoch ends in another way first, as at a false suspicion. That is not proved, and nothing was changed.
+The simulation has since shown that [a move was forgotten](announced-move-is-forgotten.md) if its epoch ended in another way first. That is mended, and the test is unchanged.

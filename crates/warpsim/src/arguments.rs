@@ -95,14 +95,14 @@ impl Run {
         !self.common.etcd.is_empty() || self.common.store.is_some()
     }
 
-    /// A sequential run keeps its commits in DIR alone, so it must announce none where more is expected of them.
+    /// Except at a signal, a sequential run keeps its commits in DIR alone, so it must make none where more is expected of them.
     pub fn refuse_unshared_commits(&self) -> Result<(), Failure> {
         let CommonFlags { until, keep_checkpoints, .. } = &self.common;
         match self.is_sequential() && self.expects_shared_commits() && (until.is_some() || *keep_checkpoints)
         {
             true => Err(Failure::BadInput(miette::miette!(
                 help = "leave --store and --etcd out, or run it in parallel",
-                "a sequential run keeps its commits only in --out, and not in --store or --etcd"
+                "a sequential run keeps such commits only in --out, and not in --store or --etcd"
             ))),
             false => Ok(()),
         }
@@ -322,7 +322,7 @@ impl CommonFlags {
             limits: WatchdogLimits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),
-            etcd_key: format!("/warpsim/{}/{name}", scenario.job.fingerprint()),
+            etcd_key: warpsim_cluster::run_key(&scenario.job, name),
             has_run_name: self.run_name.is_some(),
             takes_over: self.take_over,
         })

@@ -1,18 +1,24 @@
 //! The parts of a shared store that have other names than the run has now. They are other runs', or its own from before it was
 //! moved or gained a launcher.
+//!
+//! Hosts that were started by hand may be started again without having heard of a launcher, and the other way round. So a run that goes
+//! to or from their empty name takes its id along, and parts that share an id have one last commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, RunId};
+use tokio::task::JoinSet;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, FormerNames};
+use warpsim_recovery::{AuthorityKind, Failure, FormerNames, Input};
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
 use crate::storage::hangs;
-use crate::storage::shared_store::{persist, pieces_of};
+use crate::storage::shared_store::{persist, pieces_of, run_key};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
@@ -20,9 +26,81 @@ const COPIES_AT_ONCE: usize = 8;
 const LISTINGS_AT_ONCE: usize = 16;
 /// For how long in all a search waits for parts that are refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a part that is still refused after that is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What a host has found in those parts so far.
+#[derive(Default)]
+pub(crate) struct Search {
+    /// Their [ids].
+    pub found: BTreeMap<RunId, Time>,
+    /// What it last looked for.
+    sought: Option<FormerNames>,
+    /// The parts that could not be read, if one of them may be the run's own.
+    unread: Vec<Store>,
+    /// Whether that one has answered since.
+    has_news: Arc<AtomicBool>,
+    retries: JoinSet<()>,
+}
+
+impl Search {
+    /// Looks before an epoch is planned. It does so again only if there is news of the run's past, since a recovery must be quick.
+    pub async fn update(
+        &mut self,
+        context: &Arc<Context>,
+        own: &Store,
+        epoch: EpochId,
+        former: Option<FormerNames>,
+    ) {
+        self.retries = JoinSet::new();
+        let former = former.or(match &self.sought {
+            None => Some(remembered(context)),
+            Some(sought) => self.has_news.swap(false, Relaxed).then(|| sought.clone()),
+        });
+        if let Some((all, former)) = context.all_runs.as_ref().zip(former) {
+            let (found, unread) = ids(context, all, &former).await;
+            self.found.extend(found);
+            let kept = keep_ids(context, all, own, (&former, &self.found)).await;
+            _ = context.check_write(kept);
+            let adopted = adopt(context, all, own, (&former, &self.found)).await;
+            adopted.unwrap_or_else(|error| context.notice(error));
+            (self.sought, self.unread) = (Some(former), unread);
+        }
+        let sought = self.sought.iter().flat_map(|former| former.ids.iter().copied());
+        let missing = Vec::from_iter(sought.filter(|id| !self.found.contains_key(id)));
+        if !missing.is_empty() && !self.unread.is_empty() && !context.settings.takes_over {
+            self.retries.spawn(retry(
+                context.clone(),
+                epoch,
+                self.unread.clone(),
+                missing,
+                self.has_news.clone(),
+            ));
+        }
+    }
+}
+
+/// Ends the epoch, which can commit nothing, once one of these parts shows an id that is `missing`.
+async fn retry(
+    context: Arc<Context>,
+    epoch: EpochId,
+    parts: Vec<Store>,
+    missing: Vec<RunId>,
+    has_news: Arc<AtomicBool>,
+) {
+    loop {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        let listings = side_by_side(parts.iter().map(Store::run_ids).collect()).await;
+        if listings.into_iter().flatten().flatten().any(|id| missing.contains(&id)) {
+            has_news.store(true, Relaxed);
+            let why = "the run's former part of the store answers again";
+            context.tell(Input::Failed(epoch, Failure::Transient(why.into())));
+        }
+    }
+}
 
 /// What this host's own disk knows.
-pub(crate) fn remembered(Context { config, .. }: &Context) -> FormerNames {
+fn remembered(Context { config, .. }: &Context) -> FormerNames {
     FormerNames {
         ids: config.memory.run_under(AuthorityKind::Store).into_iter().collect(),
         floor: config.floor,
@@ -56,34 +134,76 @@ where
 
 /// The ids in all parts that can be read, each with its part's last commit. A run whose disks remember one of them has not lost
 /// its store, and announces nothing below that commit. But a `--run-name` of its own makes it another run from here on.
-pub(crate) async fn ids(context: &Context, all: &SharedStore, former: &FormerNames) -> BTreeMap<RunId, Time> {
-    let (mut ids, mut failed) = (BTreeMap::new(), Vec::new());
+/// It also returns the parts that stay unread.
+async fn ids(
+    context: &Context,
+    all: &SharedStore,
+    former: &FormerNames,
+) -> (BTreeMap<RunId, Time>, Vec<Store>) {
+    let (mut read, mut failed) = (Vec::new(), Vec::new());
     let parts = persist(context, || all.runs()).await.unwrap_or_default();
     let listings = side_by_side(parts.iter().map(|part| ids_in(context, part)).collect()).await;
     for (part, listed) in parts.into_iter().zip(listings) {
         match listed {
-            Ok(found) => ids.extend(found),
+            Ok(found) => read.push(found),
             Err(_) => failed.push(part),
         }
     }
     let deadline = Instant::now() + REFUSAL_TIMEOUT;
+    let mut unread = Vec::new();
     for part in failed {
-        let needs = former.ids.iter().any(|id| !ids.contains_key(id));
-        ids.extend(
-            ask_other_part(context, needs, deadline, || ids_in(context, &part)).await.unwrap_or_default(),
-        );
+        let needs = former.ids.iter().any(|id| read.iter().all(|(ids, _)| !ids.contains(id)));
+        match ask_other_part(context, needs, deadline, || ids_in(context, &part)).await {
+            Ok(found) => read.push(found),
+            Err(_) => unread.push(part),
+        }
     }
-    ids
+    (last_commits(&read), unread)
 }
 
-async fn ids_in(context: &Context, part: &Store) -> Result<Vec<(RunId, Time)>, Error> {
+async fn ids_in(context: &Context, part: &Store) -> Result<(BTreeSet<RunId>, Time), Error> {
     let last = if context.settings.has_run_name { None } else { part.checkpoints().await?.pop_last() };
-    Ok(part.run_ids().await?.into_iter().map(|id| (id, last.map_or(Time::ZERO, |last| last.time))).collect())
+    Ok((part.run_ids().await?, last.map_or(Time::ZERO, |last| last.time)))
+}
+
+/// For each id, the last commit in any part that it leads to, through ids that parts share.
+fn last_commits(parts: &[(BTreeSet<RunId>, Time)]) -> BTreeMap<RunId, Time> {
+    let (mut times, mut has_changed) = (BTreeMap::new(), true);
+    while std::mem::take(&mut has_changed) {
+        for (ids, last) in parts {
+            let latest = ids.iter().filter_map(|id| times.get(id).copied()).fold(*last, Time::max);
+            ids.iter().for_each(|&id| has_changed |= times.insert(id, latest) != Some(latest));
+        }
+    }
+    times
+}
+
+/// Adds the run's former ids to its `own` part, if either part has the empty name.
+async fn keep_ids(
+    context: &Context,
+    all: &SharedStore,
+    own: &Store,
+    (names, found): (&FormerNames, &BTreeMap<RunId, Time>),
+) -> Result<(), Error> {
+    let mut former = BTreeSet::from_iter(names.ids.iter().copied().filter(|id| found.contains_key(id)));
+    if former.is_empty() || context.settings.has_run_name {
+        return Ok(());
+    }
+    let nameless = run_key(&context.settings.job, "");
+    if context.settings.etcd_key != nameless {
+        let part = all.to_read(&nameless);
+        former = &former
+            & &ask_other_part(context, true, Instant::now(), || part.run_ids()).await.unwrap_or_default();
+    }
+    for &id in former.difference(&persist(context, || own.run_ids()).await?) {
+        persist(context, || own.add_run_id(id)).await?;
+    }
+    Ok(())
 }
 
 /// Gives the run a copy of the latest checkpoint up to where it is to stop that another run has in the store, unless it has come
 /// as far itself, or would skip a checkpoint that it was asked to take. The other run may prune its own at any time. What can't be read there is only computed again.
-pub(crate) async fn adopt(
+async fn adopt(
     context: &Context,
     all: &SharedStore,
     own: &Store,

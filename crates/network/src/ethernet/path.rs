@@ -10,7 +10,7 @@ use super::longest_path;
 use super::parts::Parts;
 use super::path_cost::{Cost, Costs};
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind};
+use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, LinkKind, Tier};
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{Forwarding, RouterKind, Scenario};
 use crate::topology::Trip;
@@ -21,7 +21,9 @@ const STANDARD_LATENCIES: [Time; 2] = [Time::from_ns(250), Time::from_ns(1000)];
 /// In a graph the shortest paths may have different links, so the slowest of so many is taken.
 const SAMPLES: u64 = 4;
 /// So many paths are tried for one that ends at a dead link. The rarer those are, the fewer connections look for one.
-const SEARCHED_FOR_DETOURS: u64 = 4096;
+const SEARCHED_FOR_DETOURS: u16 = 4096;
+/// So many are tried again later, besides the one that was found.
+const SEARCHED_AGAIN: u16 = 16;
 
 /// What a `link` carries in a `time`.
 pub fn bytes_in(time: Time, link: Bandwidth) -> u64 {
@@ -35,20 +37,56 @@ pub struct Way {
     /// Its own, or if it sprays, the first in which it met a detour.
     pub plane: u8,
     pub has_waypoints: bool,
-    pub has_detours: bool,
+    pub detour: Detour,
+}
+
+/// What a connection knows of detours that only some of its paths have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Portable)]
+pub enum Detour {
+    #[default]
+    None,
+    /// An answer has told of one, which is yet to be looked for.
+    Reported,
+    /// The path with this number had one when it last looked.
+    Found(u16),
+    /// It has looked in vain, and does not again while the links stay as they are.
+    NotFound,
+    /// The one that it had found is gone, but answers that took it may still come.
+    Ended,
+}
+
+impl Detour {
+    /// The numbers of the paths to try for it.
+    fn samples(self) -> impl Iterator<Item = u16> {
+        match self {
+            Self::Reported => (0..SEARCHED_FOR_DETOURS).chain(None),
+            Self::Found(sample) => (0..SEARCHED_AGAIN).chain(Some(sample)),
+            Self::None | Self::NotFound | Self::Ended => (0..0).chain(None),
+        }
+    }
+
+    fn after_search(self, found: Option<u16>) -> Self {
+        match (found, self) {
+            (Some(sample), _) => Self::Found(sample),
+            (None, Self::Reported) => Self::NotFound,
+            (None, Self::Found(_)) => Self::Ended,
+            (None, _) => Self::None,
+        }
+    }
 }
 
 /// What a connection knows of its path.
 pub struct Path {
     pub round_trip: Time,
-    /// That of a packet which the routing sends by way of a waypoint, if it ever does.
+    /// The network's longest, if the routing ever sends its packets by way of a waypoint.
     pub by_waypoint: Time,
+    /// Whether load decides if the routing does so. Its sender hears of that only after such a round trip.
+    pub may_stray: bool,
     /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     /// The sum of its links' queue times.
     pub queues: Time,
-    /// Whether a detour that its way has met is still there.
-    pub has_detours: bool,
+    pub detour: Detour,
 }
 
 pub struct Paths {
@@ -58,8 +96,8 @@ pub struct Paths {
     /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
     has_waypoints: bool,
     leaves_own_router: bool,
-    /// Whether they do so even in an idle network.
-    always_has_waypoints: bool,
+    /// If they do so even in an idle network: their longest round trip. A waypoint can double all of a path but the links of its ends.
+    always_by_waypoint: Option<Time>,
     /// The ends of the longest path, and its round trip.
     pub furthest: [EndpointId; 2],
     pub longest: Time,
@@ -73,12 +111,17 @@ impl Paths {
         let ((longest, furthest), given) = (longest_path::find(&costs, parts), given.transport.base_rtt);
         let longest = Keys("transport").period("base_rtt", given.unwrap_or(costs.round_trip(longest)))?;
         let has_waypoints = parts.routing.waypoints_from < u64::MAX;
+        let always_by_waypoint = (parts.routing.waypoints_from == 0).then(|| {
+            let end_links = parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint);
+            let end = end_links.map(|link| costs.of(link)).min().unwrap_or_default();
+            (longest + longest.saturating_sub(costs.round_trip(costs.join(end, end)))).min(LONGEST_DELAY)
+        });
         Ok(Self {
             costs,
             given,
             has_waypoints,
             leaves_own_router: has_credits,
-            always_has_waypoints: parts.routing.waypoints_from == 0,
+            always_by_waypoint,
             furthest,
             longest,
         })
@@ -89,12 +132,18 @@ impl Paths {
         let least = self.costs.round_trip(self.costs.least()).min(self.longest);
         let detour_links = if routing.detours.are_none() { 0 } else { topology.shape().routers };
         let detour = Time(self.costs.most().total.0.saturating_mul(detour_links.into()));
-        self.given.map_or([least, self.longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
+        let longest = self.always_by_waypoint.unwrap_or(self.longest);
+        self.given.map_or([least, longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
     }
 
     /// The round trip that many connections go by whatever their paths, if there is one.
     pub fn common_round_trip(&self) -> Option<Time> {
-        self.given.or(self.always_has_waypoints.then_some(self.longest))
+        self.given.or(self.always_by_waypoint)
+    }
+
+    /// Whether load decides if a packet goes by way of a waypoint.
+    pub fn may_stray(&self) -> bool {
+        self.has_waypoints && self.always_by_waypoint.is_none()
     }
 
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
@@ -137,16 +186,28 @@ impl Paths {
         let shortest = (0..samples).map(|sample| follow(ends, sample, None)).max();
         let samples = if now.is_none() || routing.detours.are_none() { 0 } else { SAMPLES };
         let live = (0..samples).map(|sample| follow(ends, sample, now)).min();
-        let samples = if way.has_detours { SEARCHED_FOR_DETOURS } else { 0 };
-        let mut both_ways =
-            (0..samples).flat_map(|sample| [ends, [to, from]].map(|it| follow(it, sample, now)));
-        let met = both_ways.find(|&(_, is_detour)| is_detour);
+        let may_have_detours = || now.is_some_and(|now| routing.detours.is_any_dead(now));
+        let samples = (way.detour != Detour::Reported || may_have_detours()).then(|| way.detour.samples());
+        let met = samples.into_iter().flatten().find_map(|sample| {
+            let mut both_ways = [ends, [to, from]].into_iter().map(|it| follow(it, sample.into(), now));
+            Some((sample, both_ways.find(|&(_, is_detour)| is_detour)?))
+        });
+        let (found, met) = met.unzip();
         let ((cost, queues), _) = shortest.max(live).max(met).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (from.0 != to.0 || self.leaves_own_router);
         let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
-        let round_trip = if self.always_has_waypoints { by_waypoint } else { self.given.unwrap_or(own) };
-        Path { round_trip, by_waypoint, on_wires: cost.on_wires, queues, has_detours: met.is_some() }
+        let always = self.always_by_waypoint.filter(|_| may_go_anywhere);
+        let round_trip = self.given.unwrap_or(own.max(always.unwrap_or_default()));
+        let may_stray = may_go_anywhere && self.may_stray();
+        Path {
+            round_trip,
+            by_waypoint,
+            may_stray,
+            on_wires: cost.on_wires,
+            queues,
+            detour: way.detour.after_search(found),
+        }
     }
 }
 

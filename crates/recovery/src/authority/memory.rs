@@ -27,8 +27,8 @@ pub(super) struct Run {
     floor: Time,
     /// The hash of the hosts file that it had by then.
     pub lines: u64,
-    /// The machines of its hosts file whose own disks these are, each with its number of hosts.
-    pub machines: BTreeMap<HostId, usize>,
+    /// The machine of each host of its hosts file whose own folder is among these. Hosts on one machine need not share a disk.
+    pub machines: BTreeMap<HostId, HostId>,
 }
 
 /// What a host is to add to its folder's [`Memory`].
@@ -43,8 +43,8 @@ pub struct Note {
     pub(crate) is_committed: bool,
     /// Whether that only repeats the last one, as a run does that is past `--until`.
     pub(crate) is_repeated: bool,
-    /// The host's machine, and how many hosts that has.
-    pub(crate) machine: Option<(HostId, usize)>,
+    /// The host and its machine, if it is listed.
+    pub(crate) machine: Option<(HostId, HostId)>,
 }
 
 impl Memory {
@@ -75,9 +75,13 @@ impl Memory {
         *self = Self::of_all([&*self, other]);
     }
 
-    /// Forgets the runs which another folder knows to have been taken over from.
-    pub fn note_commits_of(&mut self, other: &Self) {
-        self.merge(&Self { committed: other.committed, runs: Vec::new() });
+    /// What a launcher's hosts are told: this, and what the hosts' `folders` on its disk remember of runs that it has not taken over
+    /// from by its `last_commit`. Those folders will not learn the next id, so they do not answer for their machine.
+    pub fn with_folders(&self, folders: &[Self], last_commit: Time) -> Self {
+        let mut all = Self::of_all(folders.iter().chain([self]));
+        all.runs.retain(|run| run.floor >= last_commit || self.runs.iter().any(|own| own.id == run.id));
+        all.note_copied();
+        all
     }
 
     /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.

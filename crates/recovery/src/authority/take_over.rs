@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::memory::Run;
+use super::memory::{Note, Run};
 use super::{AuthorityKind, Heard, HostsFile, Memory};
 use crate::config::COPIES;
 use crate::{Config, HostId};
@@ -53,36 +53,47 @@ pub(super) fn check(
     Ok(())
 }
 
-/// `here` are the machines of the former `file` that have been heard, each with its number of hosts.
+/// `here` are the hosts of the former `file` whose folders have been read, each with its machine.
 fn check_machines(
     file: HostsFile,
-    here: &BTreeMap<HostId, usize>,
+    here: &BTreeMap<HostId, HostId>,
     are_all_heard: bool,
     config: &Config,
 ) -> Result<(), String> {
     let could_commit = |machines, hosts| machines >= file.machines.min(COPIES) && hosts * 2 > file.hosts;
-    let hosts = here.values().fold(0, |sum: usize, &hosts| sum.saturating_add(hosts)).min(file.hosts);
+    let (machines, hosts) = (BTreeSet::from_iter(here.values()).len(), here.len());
     // Any two groups that take over must share a machine, so of two halves only the one with the first line may.
     let are_most = hosts * 2 + usize::from(here.contains_key(&HostId(0))) > file.hosts;
     // If those that are here could not have committed, another that is listed may know better, and be slow to start.
-    let are_enough = are_most && (are_all_heard || could_commit(here.len(), hosts));
+    let are_enough = are_most && (are_all_heard || could_commit(machines, hosts));
     // Under the same lines, a disk that knows nothing is not another machine's, so there is no more to wait for.
     if are_enough || are_all_heard && file.lines == config.roster.lines {
         return Ok(());
     }
+    let folders = match file.hosts > file.machines {
+        true => format!(", with the folders of {hosts} of the {} hosts", file.hosts),
+        false => String::new(),
+    };
     Err(format!(
-        "more of the machines that keep this run's last commit are listed and running (only {} of the former {} machines \
-         are here)",
-        here.len(),
+        "more of the machines that keep this run's last commit are listed and running (only {machines} of the former {} machines \
+         are here{folders})",
         file.machines
     ))
 }
 
 impl Config {
     /// Whether a process that has no peers must announce nothing, because its disk remembers an authority that is out of sight.
-    pub fn may_lack_a_commit(&self) -> bool {
+    /// It has `found` these ids in its store and its etcd.
+    pub fn may_lack_a_commit(&self, found: &BTreeSet<RunId>) -> bool {
         let knowledge = self.knowledge();
         let heard = Heard { hosts: [(self.me, &knowledge)].into(), ..Heard::default() };
-        !self.takes_over && check(&self.memory, &heard, &BTreeSet::new(), self).is_err()
+        !self.takes_over && check(&self.memory, &heard, found, self).is_err()
+    }
+
+    /// What such a process is to remember of a commit that it has announced, unless the run has never left its disk.
+    pub fn note_of_commit(&self, run: RunId, floor: Time) -> Option<Note> {
+        let (authority, lines, is_repeated) = (self.authority, self.roster.lines, true);
+        let note = Note { run, authority, floor, lines, is_committed: true, is_repeated, machine: None };
+        (authority != AuthorityKind::Disk || !self.memory.is_empty()).then_some(note)
     }
 }

@@ -18,6 +18,9 @@ impl Leader {
             return self.recover(cx);
         }
         epoch.invite_spares(&self.followers, &self.evictions, cx);
+        if let Some(limit) = self.untold_limit.take_if(|_| epoch.has_spares()) {
+            epoch.explain_spares(limit, cx);
+        }
         match epoch.check_attendance(&self.followers, cx).map(|()| epoch.works(&self.followers)) {
             Err((host, failure)) => {
                 // Once failures recur, several hosts may be sick, and one epoch is to show them all.
@@ -58,9 +61,13 @@ impl Leader {
                 return Ok(());
             }
         }
-        if epoch.processes().is_some() {
-            if is_review {
-                epoch.consider_migration(&self.followers, &mut self.evictions, cx);
+        if epoch.processes.is_some() {
+            if is_review
+                && let Some(sharing) = epoch.consider_migration(&self.followers, &mut self.evictions, cx)
+            {
+                // Another number of hosts comes with its own reason.
+                self.untold_limit.take_if(|_| sharing.most_working != epoch.plan.sharing.most_working);
+                self.sharing = Some(sharing);
             }
             epoch.request_lease(cx);
             epoch.request_checkpoint(cx);
@@ -102,7 +109,7 @@ impl Leader {
             epoch.plan.conservative_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
         if is_settled && has_passed_runaway && !is_at_stop {
             self.change_view(false, cx);
-        } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
+        } else if let Some(Migration { decided, deadline }) = &epoch.migration
             && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
         {
             if epoch.is_handing_over && self.are_all_leaving(cx.config) && !cx.config.is_launched {
@@ -117,7 +124,6 @@ impl Leader {
                     Err(Ending::Preempted(commit))
                 };
             }
-            self.sharing = sharing.clone().or(self.sharing.take());
             self.change_view(true, cx);
         }
         Ok(())
