@@ -8,6 +8,7 @@
 
 **Fix.** `table_file/spacing.rs` refuses a short row among spaces, in every kind of table, unless it has one meaning. Under one name, two columns of which the first counts up are refused.
 Keeping the empty cell of a double space was weighed and dropped: in a table that was aligned by hand it would lose a value in silence.
+An independent test found that the first version refused a row of `id from to note` without its note, and missed the labels of a sorted frame. A full row now shows that each name is one word.
 
 **What is left.** A row that lacks a quantity and has a number under a later, unknown name reads like one that lacks only that remark.
 

@@ -6,7 +6,8 @@
 
 **Cause.** Only the reader of distributions looked for units above its rows, and no reader for a column of them. Edge lists take no bare numbers, so they can't have this.
 
-**Fix.** `table_file/unit_hints.rs` finds both. A list of messages is refused at the first bare number that such a hint puts in doubt. It takes only a unit that is announced, as by `in`, because `us` and `packets` are common words in a comment.
+**Fix.** `table_file/unit_hints.rs` finds both. A list of messages is refused at the first bare number that such a hint puts in doubt. It takes only a unit that follows the column's name or the word `unit`.
+A first version took any word after `in`. An independent test showed that it refused `# link latency in ns: 500`, and missed `# units: bytes, us`.
 
 **Tests.** The last two of `crates/network/tests/network/table_doubts.rs`. That of refusals failed before the fix.
 

@@ -75,7 +75,8 @@ fn is_measure(figure: &str, found: &Value) -> bool {
 
 /// Whether all the traffic that a figure is of comes from traces with nothing in them, as after a failed export.
 fn is_of_nothing(figure: &str, result: &Value) -> bool {
-    let is_empty = |entry: &Value| entry["trace"]["operations"] == 0;
+    let is_empty =
+        |entry: &Value| entry["trace"]["operations"] == 0 || entry["iteration_time_ps"].as_f64() == Some(0.0);
     match Vec::from_iter(steps(figure))[..] {
         ["inventory", ..] => false,
         ["traffic", entry, ..] => entry.parse().is_ok_and(|entry: usize| is_empty(&result["traffic"][entry])),

@@ -68,7 +68,11 @@ impl<'t, const N: usize> Table<'t, N> {
         }
         if let Some(heading) = &heading {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
-            rows.spacing = Spacing::under(heading, columns);
+            rows.spacing = Spacing::under(
+                heading,
+                columns,
+                has_blanks && rows.any(|row| row.width() == heading.cells.len()),
+            );
         }
         let table = Self { heading, titles: above, rows };
         table.layout().check(text, 0, columns)?;

@@ -104,9 +104,14 @@ impl<'t> Rows<'t> {
         }
         let has_one =
             |cell: &str| cell.split_once(',').is_some_and(|(whole, _)| whole.parse::<f64>().is_ok());
+        self.any(|row| places.iter().any(|&place| has_one(row.cell(place))))
+    }
+
+    /// Whether any row that is left passes a test.
+    pub fn any(&self, test: impl Fn(&Row) -> bool) -> bool {
         let mut rows = Rows { lines: self.lines.clone(), ..self.continued(self.text, self.line) };
         while let Ok(Some(row)) = rows.next() {
-            if places.iter().any(|&place| has_one(row.cell(place))) {
+            if test(&row) {
                 return true;
             }
         }

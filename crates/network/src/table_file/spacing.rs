@@ -10,12 +10,16 @@ pub struct Spacing {
     /// How many of the heading's cells name a column that is read, and how many of those stand before any other.
     known: usize,
     leading: usize,
+    /// From how many cells on a row has all that are read. That is known if another row shows that each name is one word.
+    enough: usize,
 }
 
 impl Spacing {
-    pub fn under<const N: usize>(heading: &Heading<N>, columns: &[Column; N]) -> Self {
+    pub fn under<const N: usize>(heading: &Heading<N>, columns: &[Column; N], has_full_row: bool) -> Self {
         let width = heading.cells.len();
+        let last = heading.columns.iter().flatten().map(|&(place, _)| place).max();
         Self {
+            enough: last.filter(|_| has_full_row).map_or(width, |last| last + 1),
             width,
             required: columns.iter().filter(|column| column.is_required).count(),
             known: width - heading.others().count(),
@@ -29,7 +33,7 @@ impl Spacing {
         let is_bare = |cell: &&str| cell.replace(',', ".").parse::<f64>().is_ok();
         let may_be_shifted = || self.leading < self.known.min(count);
         let may_have_a_gap = || count < self.known && cells.iter().skip(self.required).any(is_bare);
-        if count < width && (may_be_shifted() || may_have_a_gap()) {
+        if count < self.enough && (may_be_shifted() || may_have_a_gap()) {
             return Err(format!(
                 "it has {count} fields and the heading has {width} words, so spaces can't tell which is which"
             ));

@@ -6,8 +6,8 @@ use super::heading::{Column, Heading, words};
 /// A line, and the words in it that may give a column's unit.
 pub type Hint = (u32, String);
 
-/// Words that announce a unit, as a column's name does too.
-const CUES: [&str; 3] = ["in", "unit", "are"];
+/// Words after which a unit may be that of any column, even with a number, as in `timescale 1ns`.
+const SCALES: [&str; 2] = ["unit", "timescale"];
 
 /// A column such as `unit` or `Size Unit`.
 pub fn in_heading<const N: usize>(heading: &Heading<N>, column: &Column) -> Option<Hint> {
@@ -19,15 +19,21 @@ pub fn in_heading<const N: usize>(heading: &Heading<N>, column: &Column) -> Opti
     heading.cells.iter().find(has_units).map(|cell| (heading.line, cell.clone()))
 }
 
-/// A unit other than the least, as in `times in us`, `t[us]` and `sizes in kilobytes`.
+/// A unit other than the least that follows the column's name, as in `times are in us`, `t[us]` and `sizes in kilobytes`.
 pub fn in_text((line, text): (u32, &str), column: &Column) -> Option<Hint> {
     let (unit, words) = (column.unit?, [words(text), vec![""]].concat());
-    let is_stated = |&&[cue, word, next]: &&[&str; 3]| {
-        let cue = singular(cue);
-        let is_announced = CUES.contains(&cue.as_str()) || column.is_among_the_words_of(&cue);
-        // The simulators ns-2 and ns-3 are no units.
-        let is_a_name = word == "ns" && ["2", "3"].contains(&next);
-        is_announced && !is_a_name && !cell::is_numeric(word) && unit(&abbreviated(word)) > Some(1)
+    let is_scale = |word: &&str| SCALES.contains(&singular(word).as_str());
+    let is_subject = |word: &&str| is_scale(word) || column.is_among_the_words_of(&singular(word));
+    let words = &words[words.iter().position(is_subject)?..];
+    let is_stated = |&&[before, word, next]: &&[&str; 3]| {
+        let name = word.trim_start_matches(|c: char| c.is_ascii_digit());
+        // As in `size 4 kB`, `buffer size (MB): 32` and `ns-3`.
+        let is_a_numbers = next.parse::<f64>().is_ok()
+            || (name != word || before.parse::<f64>().is_ok()) && !words.iter().any(is_scale);
+        // As in `t s d n`.
+        let is_an_initial =
+            word == "s" && before != "in" && !["(s)", "[s]", "_s"].iter().any(|it| text.contains(it));
+        !is_a_numbers && !is_an_initial && !cell::is_numeric(name) && unit(&abbreviated(name)) > Some(1)
     };
     words.array_windows().find(is_stated).map(|[_, word, _]| (line, (*word).to_owned()))
 }

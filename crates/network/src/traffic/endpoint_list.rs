@@ -34,14 +34,20 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
         if table.heading.is_none() {
             table = Table::from_line(text, 1);
         }
-        let (mut spans, mut labels) = (Vec::new(), Vec::new());
+        let (mut spans, mut labels, mut has_heading) = (Vec::new(), Vec::new(), table.heading.is_some());
         while let Some(row) = table.rows.next()? {
-            labels
-                .push(number(row.cells[0]).ok().filter(|_| row.width() == 2).map(|label| (row.line, label)));
+            // That is what pandas writes above a series that has no name.
+            if spans.is_empty() && row.cells[..] == ["", "0"] {
+                has_heading = true;
+            } else {
+                labels.push(
+                    number(row.cells[0]).ok().filter(|_| row.width() == 2).map(|label| (label, row.line)),
+                );
+            }
             row.filled().try_for_each(|cell| add_spans(cell, &mut spans)).map_err(at(row.line, FORM))?;
         }
-        if table.heading.is_some() {
-            check_labels(&Option::<Vec<_>>::from_iter(labels).unwrap_or_default())?;
+        if has_heading {
+            check_labels(Option::<Vec<_>>::from_iter(labels).unwrap_or_default())?;
         }
         return Ok(spans);
     };
@@ -66,11 +72,12 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
     Ok(ranked.into_iter().map(|(.., span)| span).collect())
 }
 
-/// R and pandas put its number before each row, and give that column no name. These are the first cells, by line.
-fn check_labels(labels: &[(u32, u64)]) -> Result<(), Flaw> {
-    match *labels {
-        [(line, first @ 0..=1), _, ..]
-            if labels.iter().zip(first..).all(|(label, count)| label.1 == count) =>
+/// R and pandas put its number before each row, and give that column no name. These are the first cells, with their lines.
+fn check_labels(mut labels: Vec<(u64, u32)>) -> Result<(), Flaw> {
+    labels.sort_unstable();
+    match labels[..] {
+        [(first @ 0..=1, line), _, ..]
+            if labels.iter().zip(first..).all(|(label, count)| label.0 == count) =>
         {
             let fix = "name both columns, or take out the heading if both have endpoints";
             Err(at(line, fix)("the first column has no name, and may count the rows".into()))

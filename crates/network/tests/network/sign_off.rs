@@ -84,3 +84,11 @@ fn an_empty_trace_meets_no_bound_on_a_time() {
         assert_eq!(verdicts, [false, false, true], "{figure}");
     }
 }
+
+#[test]
+fn a_chakra_trace_without_nodes_meets_no_bound_on_a_time() {
+    for figure in ["completion_time_ps", "traffic.0.iteration_time_ps"] {
+        let gate = format!("expect = [{{ figure = '{figure}', at_most = '1us' }}]");
+        assert_eq!(crate::chakra::trace(&[&[], &[]]).with(&gate).run().json["expectations"][0]["met"], false);
+    }
+}

@@ -29,11 +29,12 @@ fn a_short_row_among_spaces_is_read_if_it_has_one_meaning() {
     ] {
         assert_same(text, "0,1,7ns\n1,2");
     }
+    assert_same("id from to latency_ns note\n1 0 1 7\n2 1 2 9 new", "0,1,7ns\n1,2,9ns");
 }
 
 #[test]
 fn the_numbers_of_a_lists_rows_are_not_taken_for_endpoints() {
-    let cases = ["\"endpoint\"\n\"1\" 5\n\"2\" 7\n\"3\" 6", " endpoint\n0 5\n1 7"];
+    let cases = ["\"endpoint\"\n\"1\" 5\n\"2\" 7\n\"3\" 6", " endpoint\n0 5\n2 7\n1 6", ",0\n0,4\n1,5"];
     assert_refused(|text| ring("file = 'list'", text), &cases.map(|text| (text, 2, "may count the rows")));
     ring("file = 'list'", "endpoint\n0 1\n2 3").build().unwrap();
 }
@@ -45,6 +46,9 @@ fn a_unit_that_stands_apart_from_its_numbers_is_not_dropped() {
         &[
             ("Times in us\n5,0,1,10", 1, "`us` may give"),
             ("# all times are in microseconds\n5,0,1,10", 1, "`microseconds` may give"),
+            ("# timescale 1ns\n5,0,1,10", 1, "`1ns` may give"),
+            ("# units: bytes, us\n5,0,1,10", 1, "`us` may give"),
+            ("# units: ps, KB\n5,0,1,10", 1, "`KB` may give"),
             ("# t[us],s,d,kB\n5,0,1,10", 1, "`us` may give"),
             ("# June\n# sizes in kB\ntime_ps,src,dst,size\n5,0,1,10", 2, "`kB` may give"),
             ("time_us,src,dst,size,unit\n5,0,1,10,kB", 1, "`unit` may give"),
@@ -59,6 +63,8 @@ fn words_above_a_list_of_messages_that_leave_no_doubt_are_passed_over() {
     for text in [
         "# 10 kB every 5 us, as in ns-3, made for us\n5,0,1,10000",
         "# times in ps, sizes in bytes\n5,0,1,10000",
+        "# link latency in ns: 500\n# buffer size (MB): 32\n# written in MS Excel\n# t s d n\n5,0,1,10000",
+        "# size 10 kB, times from ns-3\n5,0,1,10000",
         "# times in picoseconds\n5,0,1,10000",
         "# times in ns, sizes in kB\n0.005ns,0,1,10kB",
         "# from a log in us and in kB\ntime_ps,src,dst,bytes,unit\n5,0,1,10000,dma",
