@@ -214,5 +214,5 @@ fn ports_looked_at(outage: &str) -> u64 {
 #[test]
 fn connections_look_no_further_for_the_detours_of_a_flapping_link_than_of_a_dead_one() {
     let [dead, flapping] = ["", "repair_at = '60us', every = '80us', times = 12"].map(ports_looked_at);
-    assert!(flapping < 2 * dead, "they look at {flapping} ports, and at {dead} if it stays down");
+    assert!(flapping < dead, "they look at {flapping} ports, and at {dead} if it stays down");
 }
