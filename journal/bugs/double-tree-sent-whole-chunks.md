@@ -13,8 +13,11 @@ To show it, the same steps were written out as a GOAL schedule, still in lockste
 | two packets | 1.08 | 1.04 |
 | one packet | 1.02 | 1.03 |
 
-**Fix.** A step's chunks go to its peers in turn, in slices of whole packets and at least 8 KiB: `traffic/job/slices.rs`. Slices grow with `host.message_overhead`, so that the host keeps up.
+**Fix.** A step's chunks go to its peers in turn, in slices of whole packets and at least 8 KiB: `traffic/job/slices.rs`.
 
 **Test.** `a_large_double_tree_takes_the_time_of_its_formula`, which was an expected failure. The bound of `a_double_tree_sends_each_vector_twice_in_few_steps` is back from seven chunks a step to the formula's four.
 
-**Cost.** A double tree has more messages, with the same packets. A slice is below most sizes from which a rendezvous begins.
+**Cost.** A double tree has more messages, with the same packets.
+
+**Checked independently.** At first the host paid for each slice as for a message. They fell below `rendezvous.from` and were copied, which took 3.3 times as long. And slices took up to 2.5 times as long through a scale-up switch.
+Now the host pays for whole chunks, and only what takes a NIC is cut: `a_double_trees_host_pays_for_chunks_and_not_for_their_slices`, `a_double_tree_sends_whole_chunks_through_a_scale_up_switch`.

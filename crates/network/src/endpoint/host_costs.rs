@@ -58,6 +58,17 @@ impl HostCosts {
         }
     }
 
+    /// The part of that for some bytes of a `whole` message. The first bear all that is not a copy.
+    pub fn sending_slice(&self, whole: Bytes, bytes: std::ops::Range<Bytes>) -> (Time, Time) {
+        let rate =
+            self.eager_rate.filter(|_| self.rendezvous.is_none_or(|rendezvous| whole < rendezvous.from));
+        let copying = at(rate, bytes.end) - at(rate, bytes.start);
+        if bytes.start > Bytes::ZERO {
+            return (copying, Time::ZERO);
+        }
+        (self.message_overhead.saturating_add(copying), self.sending(whole).1)
+    }
+
     /// How long a message takes from one of its ranks to another.
     pub fn between_ranks(&self, size: Bytes) -> Time {
         self.message_overhead.saturating_add(self.copying(size)).max(Time(1))

@@ -44,6 +44,24 @@ pub struct HostView<'a, 'cx, N, M: AnyNetwork> {
 }
 
 impl<N: HostInterface<M>, M: AnyNetwork> HostView<'_, '_, N, M> {
+    /// The message `costs` the host some work, and then a handshake.
+    #[inline(always)]
+    fn hand_over(
+        &mut self,
+        message: Submission,
+        costs: impl FnOnce() -> (Time, Time),
+    ) -> Result<Range<u32>, Impossible> {
+        self.cx.observe(Observation::Created(self.entry));
+        let first = self.nic.next_sequence();
+        if let Some(chassis) = self.chassis
+            && let Some(packets) = chassis.take(self.nic.id(), (message, costs()), self.network, self.cx)?
+        {
+            return Ok(packets);
+        }
+        self.nic.submit(message, self.network, self.cx)?;
+        Ok(first..self.nic.next_sequence())
+    }
+
     fn tell_after(&mut self, least: Time, to: EndpointId, tag: u32) {
         let (ends, network) = ([self.me(), to], self.network);
         let switch = network.servers.switch_between(ends[0], to);
@@ -81,20 +99,29 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
         let Self { entry, network, .. } = *self;
         let message =
             Submission { destination: to, size, created: self.now(), entry, tag, origin: 0, random: before };
-        self.cx.observe(Observation::Created(entry));
-        let first = self.nic.next_sequence();
-        if let Some(chassis) = self.chassis
-            && let Some(packets) = chassis.take(self.nic.id(), message, network, self.cx)?
-        {
-            return Ok(packets);
-        }
-        self.nic.submit(message, network, self.cx)?;
-        Ok(first..self.nic.next_sequence())
+        self.hand_over(message, || network.host.sending(size))
+    }
+
+    fn send_slice(
+        &mut self,
+        to: EndpointId,
+        whole: Bytes,
+        bytes: Range<Bytes>,
+        tag: u32,
+    ) -> Result<(), Impossible> {
+        let Self { entry, network, .. } = *self;
+        let (size, created, random) = (Bytes(bytes.end.0 - bytes.start.0), self.now(), *self.cx.random());
+        let message = Submission { destination: to, size, created, entry, tag, origin: 0, random };
+        self.hand_over(message, || network.host.sending_slice(whole, bytes)).map(drop)
+    }
+
+    fn takes_own_nic(&self, from: EndpointId, to: EndpointId) -> bool {
+        from != to && self.network.servers.through_switch(from, to).is_none()
     }
 
     fn contribute(&mut self, part: Contribution) -> Result<(), Impossible> {
         let chassis = self.chassis.as_mut().ok_or_else(|| impossible!("it has no chassis"))?;
-        let ready = chassis.work_on(part.vector, self.network, self.cx.now());
+        let ready = chassis.work_on(self.network.host.sending(part.vector), self.cx.now());
         self.cx.schedule(ready - self.cx.now(), Event::Reduction(Signal::Join(part)));
         Ok(())
     }

@@ -38,6 +38,24 @@ pub trait Host {
         before: Random,
     ) -> Result<Range<u32>, Impossible>;
 
+    /// Sends some bytes of a `whole` message as one of their own. All of them together cost the host what the whole would.
+    #[doc(hidden)]
+    fn send_slice(
+        &mut self,
+        to: EndpointId,
+        _whole: Bytes,
+        bytes: Range<Bytes>,
+        tag: u32,
+    ) -> Result<(), Impossible> {
+        self.send(to, Bytes(bytes.end.0 - bytes.start.0), tag).map(drop)
+    }
+
+    /// Whether a message between two endpoints leaves by its sender's NIC.
+    #[doc(hidden)]
+    fn takes_own_nic(&self, from: EndpointId, to: EndpointId) -> bool {
+        from != to
+    }
+
     /// Gives the switches a rank's part in a reduction. The result comes as a message from the endpoint itself.
     #[doc(hidden)]
     fn contribute(&mut self, _part: Contribution) -> Result<(), Impossible> {

@@ -73,6 +73,23 @@ fn a_large_double_tree_takes_the_time_of_its_formula() {
 }
 
 #[test]
+fn a_double_trees_host_pays_for_chunks_and_not_for_their_slices() {
+    let taken = |study: &Study| time(study, "allreduce", 3000, ", algorithm = 'double-tree'");
+    let costly = "host = { message_overhead = '200ns', eager_rate = '8Gbps', rendezvous = { from = '32KiB', delay = '100ns' } }";
+    assert_near(taken(&switch(8).with(costly)), taken(&switch(8)), 0.1);
+}
+
+#[test]
+fn a_double_tree_sends_whole_chunks_through_a_scale_up_switch() {
+    let run = switch(8)
+        .with(SERVERS)
+        .traffic("kind = 'allreduce', size = '12MiB', algorithm = 'double-tree'")
+        .run();
+    // Each of 48 chunks goes up and down the seven links of both trees.
+    assert_eq!(run.count("messages/delivered"), 48 * 4 * 7);
+}
+
+#[test]
 fn the_default_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
     let study = ethernet(&switch(16)).with(SERVERS);
     assert_near(time(&study, "alltoall", 6400, ""), 0.5, 0.2);

@@ -13,7 +13,7 @@ use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
-use super::slices::{self, Slices};
+use super::slices;
 use crate::endpoint::host_costs::HostCosts;
 use crate::reduction::Portion;
 
@@ -182,6 +182,11 @@ impl Step {
             None => (self.part.first_peer + nth) % self.phase.ranks,
         });
         run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
+    }
+
+    /// The places that send to it, if that is in slices.
+    pub fn senders(&self) -> impl Iterator<Item = u32> {
+        self.part.senders.iter().map(|sender| self.base + sender * self.stride)
     }
 
     /// How the switches take part in it, if they do.
@@ -361,12 +366,12 @@ impl Collective {
     /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
     pub fn smallest_message(&self) -> Bytes {
         let whole = Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX));
-        if self.algorithm == Algorithm::DoubleTree { whole.min(slices::SMALLEST) } else { whole }
+        if self.is_sliced() { whole.min(slices::SMALLEST) } else { whole }
     }
 
-    /// How its messages are cut, given the job's slices.
-    pub fn slices(&self, of_job: Slices) -> Slices {
-        if self.algorithm == Algorithm::DoubleTree { of_job } else { Slices::WHOLE }
+    /// Whether its messages go in [slices].
+    pub fn is_sliced(&self) -> bool {
+        self.algorithm == Algorithm::DoubleTree
     }
 
     /// What each rank puts in.

@@ -41,16 +41,16 @@ impl DoubleTree {
             if let Some(parent) = self.parent(node) {
                 let [up, down] = crossings(node);
                 part.other_peers.extend(up.then(|| rank_of(parent)));
-                part.receives += u32::from(down);
+                part.senders.extend(down.then(|| rank_of(parent)));
                 part.only_copied += u32::from(down);
             }
             for child in self.children(node) {
                 let [up, down] = crossings(child);
                 part.other_peers.extend(down.then(|| rank_of(child)));
-                part.receives += u32::from(up);
+                part.senders.extend(up.then(|| rank_of(child)));
             }
         }
-        part
+        Part { receives: part.senders.len() as u32, ..part }
     }
 
     /// Nodes beyond the last are passed over.

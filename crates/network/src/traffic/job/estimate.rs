@@ -24,10 +24,11 @@ impl Estimate {
     }
 
     pub fn collective(&mut self, times: f64, collective: &Collective, entry: &Blueprint) {
-        let slices = collective.slices(Slices::new(entry));
         for (count, size, is_local) in collective.messages() {
             self.messages(times * count, size, is_local, entry);
-            self.volume.messages += times * count * f64::from(slices.count(size) - 1);
+            if collective.is_sliced() && !(is_local && entry.servers().scale_up.is_some()) {
+                self.volume.messages += times * count * f64::from(Slices::new(entry).count(size) - 1);
+            }
         }
         let costs = entry.host_costs();
         self.compute(times * f64::from(collective.ranks) * collective.preparation(costs).0 as f64);

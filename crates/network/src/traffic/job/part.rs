@@ -10,6 +10,8 @@ pub struct Part {
     /// It sends to these too.
     pub other_peers: SmallVec<[u32; 4]>,
     pub receives: u32,
+    /// Who sends those, where they come in [slices](super::slices).
+    pub senders: SmallVec<[u32; 4]>,
     /// Of those, the ones that it does not reduce, even if the phase does.
     pub only_copied: u32,
     /// Whether it also sends to the switches, whose result is one of those that it receives.

@@ -10,7 +10,7 @@ use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
-use super::program::{Bookings, CONFIRMED, News, Planned, Program, Task};
+use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
 use super::rings::Seat;
 use super::slices::Slices;
 use super::small_map::SmallMap;
@@ -319,20 +319,15 @@ impl<P: Program> Turn<'_, P> {
             self.finish(*running);
             return Ok(false);
         };
-        let slices = collective.slices(self.slices);
-        let count = slices.count(step.size);
-        for nth in 0..count {
-            let [start, end] = [nth, nth + 1].map(|first| slices.bytes_in(first, step.size));
-            for peer in step.peers() {
-                let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
-                let to = self.program.member(group, peer);
-                // Copies within an endpoint don't queue, so each takes the time of the earlier slices too.
-                let is_copied = nth > 0 && self.is_local(self.members.at(to));
-                let size = if is_copied { end } else { Bytes(end.0 - start.0) };
-                let planned = Planned { task: running.id, places: [place, peer], size };
-                let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
-                self.send(to, size, tag)?;
-            }
+        if collective.is_sliced() {
+            let awaited = self.send_in_slices(&step, group, tag)?;
+            return Ok(self.receive(tag, awaited, *running)? && self.end_step(running));
+        }
+        for peer in step.peers() {
+            let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
+            let planned = Planned { task: running.id, places: [place, peer], size: step.size };
+            let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
+            self.send(self.program.member(group, peer), size, tag)?;
         }
         if let Some(InNetwork { portions, size: vector, .. }) = step.in_network() {
             let tree = self.groups.tree(&collective, group, place);
@@ -340,7 +335,25 @@ impl<P: Program> Turn<'_, P> {
             let result_tag = self.tag_for(self.rank.number, tag);
             self.host.contribute(Contribution { tree, tag, rank, vector, portions, result_tag })?;
         }
-        Ok(self.receive(tag, step.receives() * count, *running)? && self.end_step(running))
+        Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))
+    }
+
+    /// Returns how many slices the rank gets in that step.
+    fn send_in_slices(&mut self, step: &Step, group: Group, tag: u32) -> Result<u32, Impossible> {
+        let (me, count) = (self.host.me(), self.slices.count(step.size));
+        for nth in 0..count {
+            let [start, end] = [nth, nth + 1].map(|first| self.slices.bytes_in(first, step.size));
+            for to in step.peers().map(|peer| self.program.member(group, peer)) {
+                let endpoint = self.members.at(to);
+                if self.host.takes_own_nic(me, endpoint) {
+                    self.host.send_slice(endpoint, step.size, start..end, self.tag_for(to, tag))?;
+                } else if nth == 0 {
+                    self.send(to, step.size, tag)?;
+                }
+            }
+        }
+        let senders = step.senders().map(|place| self.members.at(self.program.member(group, place)));
+        Ok(senders.map(|sender| if self.host.takes_own_nic(sender, me) { count } else { 1 }).sum())
     }
 
     /// Works on the messages that a task has waited for, and says whether it can go straight on.

@@ -2,6 +2,7 @@
 //!
 //! A NIC sends one message after another. Where several ranks send to one in a step, whole messages would meet at its
 //! link and fill the switch's buffers, while their senders' other peers wait. Slices share each link evenly.
+//! That is the NIC's work, so it costs the host nothing, and what takes no NIC is not cut.
 
 use warpsim_model::Bytes;
 
@@ -15,13 +16,9 @@ pub const SMALLEST: Bytes = Bytes(8 << 10);
 pub struct Slices(Bytes);
 
 impl Slices {
-    pub const WHOLE: Self = Self(Bytes(u64::MAX));
-
-    /// They are whole packets, each at least twice as long on the wire as the host takes to send a message.
+    /// They are whole packets.
     pub fn new(entry: &Blueprint) -> Self {
-        let packets = 2.0 * entry.host_costs().message_overhead.0 as f64 / entry.cost(entry.mtu()).wire_time;
-        let packets = (packets.ceil() as u64).max(SMALLEST.0.div_ceil(entry.mtu().0));
-        Self(Bytes(entry.mtu().0.saturating_mul(packets)))
+        Self(Bytes(SMALLEST.0.next_multiple_of(entry.mtu().0)))
     }
 
     pub fn count(self, message: Bytes) -> u32 {
