@@ -295,12 +295,14 @@ impl<'a> Blueprint<'a> {
         }
     }
 
-    /// Outputs that a message can't avoid, each with how many times its [`Cost`] it takes there. Waypoints can avoid any.
+    /// Outputs that a message can't avoid, each with how many times its [`Cost`] it takes there. Half of it is taken to go round by
+    /// waypoints, if there are any.
     pub(super) fn outputs(&self, ends: [EndpointId; 2]) -> impl Iterator<Item = ((RouterId, PortId), f64)> {
         let Fabric { topology, placement, links, bandwidth, has_waypoints, .. } = self.fabric;
-        let in_a_plane = bandwidth.0 as f64 / f64::from(placement.planes);
-        let shares = shortest_path::shares(ends, topology, placement).take_while(move |_| !has_waypoints);
-        shares.map(move |(output, link, share)| (output, share * in_a_plane / links[link].bandwidth.0 as f64))
+        let on_the_path = bandwidth.0 as f64 / f64::from(placement.planes << u32::from(has_waypoints));
+        let shares = shortest_path::shares(ends, topology, placement);
+        shares
+            .map(move |(output, link, share)| (output, share * on_the_path / links[link].bandwidth.0 as f64))
     }
 
     /// No message may be larger.
