@@ -77,7 +77,7 @@ impl Message {
 /// The time that each queue needs for all of some messages.
 pub fn loads(messages: &[Message]) -> HashMap<Queue, f64> {
     let mut loads = HashMap::<Queue, f64>::default();
-    for &(queue, time) in messages.into_iter().flat_map(|message| &message.services) {
+    for &(queue, time) in messages.iter().flat_map(|message| &message.services) {
         *loads.entry(queue).or_default() += time;
     }
     loads
