@@ -54,3 +54,8 @@ The deadline is there to catch a hang, so it now holds for each load that a sear
 
 `a_run_with_thin_rounds_moves_to_one_host_by_itself_…` failed once in the whole suite: after the line that told of the move, the next epoch still had workers on several hosts. Its log was not kept, and 73 runs of it alone passed.
 The simulation has since shown that [a move was forgotten](announced-move-is-forgotten.md) if its epoch ended in another way first. That is mended, and the test is unchanged.
+
+## One tick for a flood
+
+`connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads` allowed its thread one tick of processor time, and met three at a load of 500. Starting the gate's thread counts towards that.
+It now allows 100 context switches for the 10,000 connections, and a third of the stranger's own ticks in case the thread spins.

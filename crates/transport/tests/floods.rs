@@ -23,6 +23,13 @@ fn ticks() -> u64 {
     fields.skip(11).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
 }
 
+/// How often this thread has left its core, to sleep or for another.
+fn switches() -> u64 {
+    let status = fs::read_to_string("/proc/thread-self/status").unwrap();
+    let counts = status.lines().filter_map(|line| line.split_once("ctxt_switches:"));
+    counts.map(|(_, count)| count.trim().parse::<u64>().unwrap()).sum()
+}
+
 /// Two hosts, on an address that no other test has. The second listens at the one that is returned.
 fn pair() -> ([Arc<Network>; 2], SocketAddr) {
     let ([a, b, ..], credentials) = (random().to_le_bytes(), Credentials::derive(&Secret::generate()));
@@ -36,16 +43,19 @@ fn pair() -> ([Arc<Network>; 2], SocketAddr) {
 async fn connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads() {
     let ([_, host], address) = pair();
     tokio::spawn(host.clone().serve(host.bind().await.unwrap(), |_, _, _| {}));
-    let before = ticks();
+    let before = (switches(), ticks());
     let flood = move || {
         for _ in 0..10_000 {
             let mut stream = TcpStream::connect(address).unwrap();
             _ = stream.write_all(b"no hello").and_then(|()| stream.read_to_end(&mut Vec::new()));
         }
+        ticks()
     };
-    tokio::task::spawn_blocking(flood).await.unwrap();
-    let took = ticks() - before;
-    assert!(took <= 1, "the flood took {took} hundredths of a second");
+    let strangers = tokio::task::spawn_blocking(flood).await.unwrap();
+    let (woken, took) = (switches() - before.0, ticks() - before.1);
+    // A thread that serves them either sleeps in between, or is about as busy as the stranger.
+    assert!((1..100).contains(&woken), "the flood woke it {woken} times");
+    assert!(3 * took < strangers, "it took {took} hundredths of a second, and the stranger {strangers}");
 }
 
 /// The gate is closed here, as it is when a host leaves a spare port.
