@@ -10,6 +10,8 @@
 
 **Tests.** `a_url_with_a_password_or_an_unknown_scheme_is_refused_and_not_repeated` and `an_endpoint_that_is_empty_or_has_no_scheme_is_refused_by_name`.
 
-**Cost.** A folder whose name begins with `s3:` needs `./` before it.
+**Cost.** A folder such as `s3:/runs` needs `./` before it.
+
+**Checked independently.** `gs:/…` and an endpoint with a stray space still got through, and are now refused. Under `--sequential` a bad endpoint only gets a warning, since the store is not needed unless a signal comes.
 
 **Not built.** `AWS_CA_BUNDLE` is not read. The reference now names `SSL_CERT_FILE`, which is.

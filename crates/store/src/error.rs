@@ -7,13 +7,14 @@ const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
 
 /// S3's codes for them, and its client's words for a request that it won't send. The client gives both only as text.
-const WRONG_SETTINGS: [(&str, &str); 7] = [
+const WRONG_SETTINGS: [(&str, &str); 8] = [
     ("<Code>NoSuchBucket<", "the bucket's name"),
     ("<Code>InvalidBucketName<", "the bucket's name"),
     ("<Code>InvalidAccessKeyId<", "AWS_ACCESS_KEY_ID"),
     ("<Code>SignatureDoesNotMatch<", "AWS_SECRET_ACCESS_KEY"),
     ("<Code>AuthorizationHeaderMalformed<", "AWS_REGION"),
     ("incorrectly configured region", "AWS_REGION"),
+    ("HTTP error: Invalid URI", "AWS_ENDPOINT_URL"),
     ("HTTP error: builder error", "AWS_ENDPOINT_URL and AWS_ALLOW_HTTP"),
 ];
 

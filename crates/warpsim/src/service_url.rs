@@ -19,7 +19,11 @@ impl ServiceUrl {
         let authority = rest.split('/').next().unwrap_or_default();
         Some(match (self, scheme) {
             // Python's `Path` makes that of a URL, and each host would have a store of its own.
-            (Self::Store, "") if ["s3:", "file:"].iter().any(|scheme| url.starts_with(scheme)) => {
+            (Self::Store, "")
+                if url
+                    .split_once(":/")
+                    .is_some_and(|(scheme, _)| scheme.chars().all(char::is_alphanumeric)) =>
+            {
                 "--store has lost a slash: write s3://BUCKET/PATH or file:///PATH, or put ./ before a folder of that name"
             }
             (Self::Store, "" | "file") => return None,

@@ -73,7 +73,11 @@ fn a_wrong_bucket_or_key_is_refused_by_name() {
 
 #[test]
 fn an_endpoint_that_is_empty_or_has_no_scheme_is_refused_by_name() {
-    for (variable, url) in [("AWS_ENDPOINT_URL_S3", ""), ("AWS_ENDPOINT_URL", "127.0.0.1:1")] {
+    for (variable, url) in [
+        ("AWS_ENDPOINT_URL_S3", ""),
+        ("AWS_ENDPOINT_URL", "127.0.0.1:1"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:1 "),
+    ] {
         let ((mut site, bucket), mut command) = (site_and_bucket(), Command::new(WARPSIM));
         bucket.name_to(command.args(["run", SCENARIO, "--workers", "1", "--store", "s3://bucket/runs"]));
         command.env(variable, url);

@@ -14,6 +14,7 @@ fn a_url_with_a_password_or_an_unknown_scheme_is_refused_and_not_repeated() {
         "--store s3://key:swordfish/x@bucket/runs",
         "--store s3:/bucket/runs",
         "--store file:/runs",
+        "--store GS:/bucket/runs",
         "--etcd http://me:swordfish@127.0.0.1:1",
         "--etcd me:swordfish@127.0.0.1:1",
         "--etcd ftp://127.0.0.1:1",
