@@ -1,6 +1,6 @@
 # What the laws of inputs and of warnings found, and is still open
 
-Both run on the random fabrics of `laws.rs`. No fix was tried for either find.
+Both run on the random fabrics of `laws.rs`. The second has [since been fixed](a-backlog-that-grew-unevenly-had-no-warning.md).
 
 ## Endpoints' numbers draw the paths
 
@@ -10,7 +10,7 @@ Renumbering the endpoints changes nothing where each pair has one path. Elsewher
 **Cause.** An endpoint's number goes into the hashes that choose paths, planes and entropies, and seeds its NIC's random numbers.
 A fix would look up positions for each packet, or number the endpoints afresh inside the model.
 
-**Test.** `renumbering_a_files_endpoints_draws_no_other_paths`, which is expected to fail.
+**Test.** `renumbering_a_files_endpoints_draws_no_other_paths`. It has [since been fixed](graphs-redrew-traffic-and-paths.md).
 
 ## A tail that doubles can lack its warning
 

@@ -39,9 +39,7 @@ fn the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one() {
     );
 }
 
-// Expected to fail: above 128 ranks `direct` is no candidate, as in libraries, which keep fewer connections.
 #[test]
-#[should_panic(expected = "is not within")]
 fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
     let study = Study::new("topology = { kind = 'clos', children = [13, 10], parents = [1, 13] }")
         .with("routing.kind = 'adaptive'");
@@ -52,6 +50,18 @@ fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
     );
 }
 
+/// Expected to fail: `direct` is no candidate where its messages would take gigabytes of memory.
+#[test]
+#[should_panic(expected = "times the formula of direct")]
+fn the_default_allreduce_of_6000_ranks_on_long_links_is_near_direct() {
+    let study = Study::new("topology = { kind = 'clos', children = [60, 100], parents = [1, 60] }")
+        .with("links.latency.global = '50us'\ntransport.retransmit_after = '10ms'");
+    // Each of its two steps takes two long links, and a packet of 51 bytes to each other rank.
+    let direct = 2.0 * (100e6 + 5999.0 * 51.0 * 80.0) / PACKET_PS as f64;
+    let excess = time(&study, "allreduce", 1, "") / direct;
+    assert!(excess < 1.5, "it takes {excess} times the formula of direct");
+}
+
 #[test]
 fn a_large_double_tree_takes_the_time_of_its_formula() {
     // (C + 2H − 1) × 2βn / C, with 60 chunks and a height of 4.
@@ -60,6 +70,23 @@ fn a_large_double_tree_takes_the_time_of_its_formula() {
         67.0 * 2.0 / 60.0,
         0.2,
     );
+}
+
+#[test]
+fn a_double_trees_host_pays_for_chunks_and_not_for_their_slices() {
+    let taken = |study: &Study| time(study, "allreduce", 3000, ", algorithm = 'double-tree'");
+    let costly = "host = { message_overhead = '200ns', eager_rate = '8Gbps', rendezvous = { from = '32KiB', delay = '100ns' } }";
+    assert_near(taken(&switch(8).with(costly)), taken(&switch(8)), 0.1);
+}
+
+#[test]
+fn a_double_tree_sends_whole_chunks_through_a_scale_up_switch() {
+    let run = switch(8)
+        .with(SERVERS)
+        .traffic("kind = 'allreduce', size = '12MiB', algorithm = 'double-tree'")
+        .run();
+    // Each of 48 chunks goes up and down the seven links of both trees.
+    assert_eq!(run.count("messages/delivered"), 48 * 4 * 7);
 }
 
 #[test]
