@@ -317,3 +317,19 @@ fn a_machine_that_is_replaced_is_logged_in_to_though_its_folder_is_on_a_shared_d
     assert!(fs::read_to_string(logins).unwrap().lines().any(|machine| machine == site.wiring.address(0)));
     site.finish();
 }
+
+/// Expected to fail: a Slurm job leaves no command by which to reach its nodes. This record is made like one of those.
+#[test]
+#[should_panic(expected = "it computes again")]
+fn a_run_whose_launcher_was_killed_in_slurm_resumes_without_its_nodes() {
+    assert!(has_root(), "without root, take it that it computes again");
+    let mut site = launched_on_four_of_seven();
+    cut_power_of_launch(&mut site);
+    let files = crate::files::files_in(&site.disk(0));
+    let file = files.iter().find(|file| file.ends_with("machines.json")).unwrap();
+    let mut record = crate::files::json_in(file).unwrap();
+    record["template"].take();
+    fs::write(file, record.to_string()).unwrap();
+    site.survive(1, |site| site.run(&["--workers", "2"]));
+    assert!(!site.has_recomputed(), "it computes again");
+}
