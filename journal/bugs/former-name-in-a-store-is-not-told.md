@@ -10,3 +10,5 @@ Two names that come from paths are not joined, since a copy of a folder must not
 **Test.** `renamed_runs::a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_…` in the cluster suite.
 
 **Not mended.** Other parts are read only as a host first leads. Starts under the two names that run at the same time don't see each other's lines.
+
+**It caused a bug.** Every later copy of such a folder was joined too, as an independent test found. Now only the first path takes the empty name's id (`a_copy_leaves_its_originals_last_commit_alone_…`). So a second path is not joined, even after a move.

@@ -17,3 +17,6 @@ Test: `stops::a_launcher_forgets_a_store_…`.
 
 **And it left out `DIR/hosts`.** A launch on other machines, from the folder of a host that had been started by hand, resumed from that folder and never heard of that host's peers. An independent test saw commits go back.
 The launcher now passes on all that those folders remember, but for runs that its own last commit has ended. Test: `former_machines::a_launch_from_the_folder_of_a_host_…`.
+
+**Open.** If a launch with `--take-over` only repeats the commit that such a folder remembers, the next needs the flag again (`a_launchers_take_over_at_the_last_commit_is_used_up`). So does a later run without `--hosts`.
+Forgetting on equal times would let commits go back where the other authority came later, which is worse.

@@ -194,6 +194,12 @@ async fn keep_ids(
         let part = all.to_read(&nameless);
         former = &former
             & &ask_other_part(context, true, Instant::now(), || part.run_ids()).await.unwrap_or_default();
+        // An id that another path has already taken may have come in a copy of that folder, which is a run of its own.
+        if !former.is_empty() {
+            let parts = persist(context, || all.runs()).await?;
+            let listings = side_by_side(parts.iter().map(Store::run_ids).collect()).await;
+            former.retain(|id| listings.iter().flatten().filter(|ids| ids.contains(id)).count() <= 1);
+        }
     }
     for &id in former.difference(&persist(context, || own.run_ids()).await?) {
         persist(context, || own.add_run_id(id)).await?;

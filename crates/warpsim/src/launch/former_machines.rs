@@ -158,7 +158,7 @@ impl FormerMachines {
         let file = own::open(&start.records().join(FILE)).ok()?;
         let mut former: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
         // Whoever could have written the file would choose a command for this user to run.
-        let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o077 == 0;
+        let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
         former.template.take_if(|_| !file.metadata().is_ok_and(is_private));
         Some(former)
     }

@@ -333,3 +333,24 @@ fn a_run_whose_launcher_was_killed_in_slurm_resumes_without_its_nodes() {
     site.survive(1, |site| site.run(&["--workers", "2"]));
     assert!(!site.has_recomputed(), "it computes again");
 }
+
+/// Expected to fail: of two authorities with the same last commit, the launcher can't tell which came later.
+#[test]
+#[should_panic(expected = "the flag is needed again")]
+fn a_launchers_take_over_at_the_last_commit_is_used_up() {
+    assert!(has_root(), "without root, take it that the flag is needed again");
+    let mut site = Site::new(Wiring::loopback(3));
+    site.checkpoint_every = "1h";
+    site.run(&["--workers", "1", "--until", "20us", "--store", site.path("store").to_str().unwrap()]);
+    assert_eq!(site.await_exit(0), Some(0));
+    let committed = site.committed();
+    site.flags = "--take-over --until 20us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    launch_on_own_disks(&mut site);
+    site.wait_until("it commits", |site| {
+        assert!(!site.stderr().contains("is found again"), "the flag is needed again");
+        (site.committed() > committed).then_some(())
+    });
+}

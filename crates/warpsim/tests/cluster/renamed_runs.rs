@@ -118,3 +118,16 @@ fn a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_takes_no_commi
         assert!(!site.has_recomputed());
     }
 }
+
+#[test]
+fn a_copy_leaves_its_originals_last_commit_alone_though_the_run_was_once_started_by_hand() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.flags = format!("--until 10us --store {}", site.path("store").display());
+    site.start(0);
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    assert_eq!(run(&mut site, 0, "--until 20us"), Some(0));
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
+    assert_eq!(run(&mut site, 1, "--until 40us"), Some(0));
+    assert_eq!(run(&mut site, 0, "--until 30us"), Some(0));
+}
