@@ -35,6 +35,14 @@ pub(crate) struct Successor {
 impl Successor {
     /// It first puts back a run that was set aside for another job, if that never began.
     pub fn enter(out: &Path, job: &Job) -> Result<Arc<Self>, Failure> {
+        Self::enter_by(None, out, job)
+    }
+
+    fn enter_by(order: Option<u64>, out: &Path, job: &Job) -> Result<Arc<Self>, Failure> {
+        // No launch may give up what another start has worked on.
+        if set_aside::order_in(out).is_some_and(|noted| Some(noted) != order) {
+            set_aside::forget_order(out).while_(format_args!("writing in {}", out.display()))?;
+        }
         let outcome = put_back(out, |out| !has_job(out, job) && has_saved_nothing(out));
         if let Some(former) = set_aside::runs_in(out).pop().filter(|_| !has_job(out, job)) {
             let help = format!(
@@ -58,7 +66,7 @@ impl Successor {
         order: &Overwrite,
         Settings { out, job, .. }: &Settings,
     ) -> Result<Arc<Self>, Failure> {
-        let successor = Self::enter(out, job)?;
+        let successor = Self::enter_by(Some(order.id), out, job)?;
         if order.covers(host, || another_run_in(out, job).ok()?) {
             replace_other_run(out, job, Some(order.id), || Ok(()))?;
         }

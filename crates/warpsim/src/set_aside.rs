@@ -50,12 +50,16 @@ pub(crate) fn note_order(out: &Path, order: u64) {
     _ = directory::write(&out.join(REPLACED), ORDER, order.to_string());
 }
 
-pub(crate) fn is_by_order(out: &Path, order: u64) -> bool {
-    own::read_to_string(&out.join(REPLACED).join(ORDER)).is_ok_and(|noted| noted == order.to_string())
+pub(crate) fn order_in(out: &Path) -> Option<u64> {
+    own::read_to_string(&out.join(REPLACED).join(ORDER)).ok()?.parse().ok()
 }
 
-fn forget_order(out: &Path) -> io::Result<()> {
-    unless_absent(fs::remove_file(out.join(REPLACED).join(ORDER))).map(drop)
+pub(crate) fn forget_order(out: &Path) -> io::Result<()> {
+    let note = out.join(REPLACED).join(ORDER);
+    if note.is_file() && own::require(&out.join(REPLACED), 0).is_ok() {
+        unless_absent(fs::remove_file(note))?;
+    }
+    Ok(())
 }
 
 /// Sets the folder's run aside. The files that its user has added stay.
@@ -133,6 +137,7 @@ fn move_over(from: &Path, to: &Path, may_replace: bool) -> io::Result<()> {
     let (folder, name) = to.parent().zip(to.file_name()).expect("it is in a run's folder");
     if is_absent(folder) {
         own::make(folder)?;
+        _ = fs::set_permissions(folder, from.with_file_name(".").metadata()?.permissions());
     }
     if found.is_dir() {
         // Overlayfs renames no folder of a lower layer, and nothing renames a mount point.

@@ -25,7 +25,7 @@ pub(crate) fn answer_query() -> Result<(), Failure> {
             say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
         }
         Some(Query::GiveUp { settings, order }) => {
-            let keeps_checkpoints = order.is_none_or(|id| !crate::set_aside::is_by_order(&settings.out, id));
+            let keeps_checkpoints = order.is_none() || order != crate::set_aside::order_in(&settings.out);
             say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
         Some(Query::Recall { out, name, run }) => {

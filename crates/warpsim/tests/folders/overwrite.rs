@@ -218,10 +218,11 @@ fn the_old_run_is_put_back_whichever_write_of_the_new_one_fails() {
     let (before, mut failures) = (old_run(&desk), 0);
     for call in ["write", "rename"] {
         for turn in 1.. {
-            desk.shell("rm -r out; cp -a before out");
+            desk.shell("rm -r out; cp -a before out; chmod 700 out/tables");
             let Some(finished) = call_with_fault(&desk, AGAIN, (call, "/out/"), turn) else { break };
             if finished.status != Some(0) {
                 failures += 1;
+                desk.shell("[ $(stat -c %a out/tables) = 700 ]");
                 assert!(files_but_the_lock(&desk) == before, "{call} {turn}: {}", finished.stderr);
             }
             assert!(!desk.path("out/warpsim-replaced").exists(), "{call} {turn}");
