@@ -7,7 +7,7 @@
 **Cause.** Every rule asked for even growth: a rise in each quarter, or a line that a random walk can't explain. A real backlog grows in lumps.
 
 **Fix.** `report/backlog.rs` asks whether the backlog ever clears. Its *least* size over the last quarter, in bytes and in the time that it takes to clear, is held against the largest message and against the first eighth.
-It serves streams and lists alike, and replaces the rule for scale-up ports. The other rules stay and go first, so their texts are as they were.
+It serves streams and lists alike. The other rules stay and go first, so their texts are as they were.
 
 **Measured.** Runs with a warning, before and after. The constants were chosen on other seeds. A random fabric's load counts as carried or as an overload by its tail in runs up to 16 times as long.
 Elsewhere the load is known: up to 0.8 of the limit, or 1.1 to 1.4 times it. Loads in between are left out.
@@ -34,5 +34,8 @@ So the longer run must have a warning unless the tail has levelled off by eight 
 **Tests.** `laws_of_warnings.rs`, `a_short_stream_that_overloads_one_scale_up_port_has_a_warning`, `most_overloads_by_very_unequal_messages_have_a_warning`, `a_list_has_a_warning_though_few_of_its_messages_overload_a_link`.
 
 **Cost.** The false warnings above, and two more look-ups for each message of a stream or a list, which were not timed.
+
+**Checked independently.** An idle list whose later messages go further got the warning, and so did a stream beside a job that starts by `after`. Two tiny entries hid an overloaded port, since the rule for scale-up ports had been removed.
+That rule is back, entries count from their first message and only if they last, and a list is allowed the longest path. The table was not measured again. The last three tests of `misleading_figures.rs` have these cases.
 
 **What is left.** A list with about three large messages mostly ends before its overload shows.

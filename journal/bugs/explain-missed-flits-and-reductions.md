@@ -12,4 +12,10 @@
 
 **Tests.** `a_slow_link_is_blamed_for_the_flits_that_it_holds_up`, `explain_traces_a_run_that_reduces_in_the_network`, and `flits_and_reductions.rs` in the suite `explain`. The random scenarios with reductions are now explained too.
 
-**Cost.** An observation for each flit, and two for each hop of a reduction, which were not timed. `explain` keeps the records of the flits that a router discards.
+**Cost.** An observation for each flit, and two for each hop of a reduction, which were not timed.
+
+**Checked independently.** Three mistakes were found and mended:
+
+- An incast was blamed on half-idle links. A head that waited for a channel got the root of the last flit ahead of it, and not of most of the gaps: `an_incast_of_packets_that_lie_across_several_routers_is_blamed_on_its_last_link`.
+- An allgather that a slow link held up by way of its window was blamed on a spine. A packet now carries the waits of the result that made room for it: `a_slow_link_is_blamed_for_an_allgather_whose_window_it_keeps_full`.
+- The records of flits that a router discarded were kept for ever. With 300 outages `explain` now takes 26 MiB, and with 30 it takes 25. That has no test of its own.

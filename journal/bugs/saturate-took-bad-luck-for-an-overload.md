@@ -6,10 +6,12 @@
 
 **Cause.** The slowest of ever more messages gets slower though the queues have settled. At 0.125 it took 367, 525 and 806 µs in three runs, each twice as long as the last. The slowest flow waited 217, 235 and 265.
 
-**Fix.** While the slowest flow's wait has levelled off, a message within five times that counts only if its wait grows in proportion to the run.
+**Fix.** While the slowest flow's wait grows by no more than chance, a message within five times that counts only if its wait grows in proportion to the run.
 
-**Test.** `a_load_that_leaves_many_slow_ports_some_room_is_carried`.
+**What failed.** At first that flow had to have levelled off. That gave 0.131 here, but left 0.365 for 0.412 behind 512 ports, which each get only about 50 messages in a run. Those now give 0.395.
 
-**Cost.** No further runs.
+**Tests.** `a_load_that_leaves_many_slow_ports_some_room_is_carried`, `queues_that_are_still_filling_at_nine_tenths_of_the_limit_are_no_overload`.
 
-**What is left.** Nothing was tried for lossy links that stall whole flows.
+**Cost.** Loads near the limit are doubled further, since they are no longer given up early. The search of the 512 ports takes 100 core-seconds in a development build.
+
+**What is left.** That answer is still 4% low. Nothing was tried for lossy links that stall whole flows.

@@ -15,8 +15,10 @@ use crate::report::Transmission;
 pub struct Flits {
     /// Those of each data packet that are at a router, or on the link to it.
     pub waiting: HashMap<(LpId, Transmission), VecDeque<Flit>>,
-    /// When the last flit that was sent to a buffer had left, and what has kept its packet from going faster.
-    pub latest: HashMap<BufferId, (Time, Option<Root>)>,
+    /// When the last flit that was sent to a buffer had left, and what has lately made gaps between those flits.
+    pub latest: HashMap<BufferId, (Time, Stalls)>,
+    /// The packets that a router discards, until their tails have come by this link.
+    pub discarded: HashMap<(Transmission, LinkId), LpId>,
     pub uplinks: HashMap<LinkId, Uplink>,
 }
 
@@ -26,19 +28,22 @@ pub struct Flits {
 pub struct Uplink {
     /// Those of its last flit of data.
     pub times: [Time; 2],
-    /// The picoseconds for which each root has kept it idle.
-    pub stalls: SmallVec<[(Root, u64); 4]>,
+    pub stalls: Stalls,
 }
 
-impl Uplink {
+/// The picoseconds for which each root has lately kept a link or a channel idle.
+#[derive(Default)]
+pub struct Stalls(pub SmallVec<[(Root, u64); 4]>);
+
+impl Stalls {
     /// The root of most of a packet's `wait`. Stalls fade, so that they add up to no more than that.
     pub fn main_root(&mut self, wait: Time) -> Option<Root> {
-        let kept = (wait.0 as f64 / self.stalls.iter().map(|&(_, stall)| stall as f64).sum::<f64>()).min(1.0);
-        self.stalls.retain(|(_, stall)| {
+        let kept = (wait.0 as f64 / self.0.iter().map(|&(_, stall)| stall as f64).sum::<f64>()).min(1.0);
+        self.0.retain(|(_, stall)| {
             *stall = (*stall as f64 * kept) as u64;
             *stall > 0
         });
-        self.stalls.iter().max_by_key(|(_, stall)| stall).map(|&(root, _)| root)
+        self.0.iter().max_by_key(|(_, stall)| stall).map(|&(root, _)| root)
     }
 }
 
@@ -57,9 +62,11 @@ impl Flits {
         self.waiting.entry(place).or_default().push_back(flit);
     }
 
-    /// Forgets a packet that a router discards, and returns the buffer that it came to.
+    /// Notes a packet that a router discards, and returns the buffer that it came to.
     pub fn discard(&mut self, place: (LpId, Transmission)) -> Option<BufferId> {
-        Some(self.waiting.remove(&place)?.front()?.buffer)
+        let buffer = self.waiting.remove(&place)?.front()?.buffer;
+        self.discarded.insert((place.1, buffer.0), place.0);
+        Some(buffer)
     }
 
     pub fn take(&mut self, place: (LpId, Transmission)) -> Option<Flit> {

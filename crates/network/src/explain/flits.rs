@@ -3,7 +3,7 @@
 //! Each flit takes its own time on a link, and has its own wait traced, since any of them can hold up a buffer. A packet is
 //! over when its last flit is, so its record goes with that one.
 
-use warpsim_model::{Bytes, LpId};
+use warpsim_model::{Bytes, LpId, Time};
 
 use super::blame::add;
 use super::crossing::{Crossing, Owner};
@@ -25,16 +25,27 @@ impl Tracer<'_> {
         let Some((packet, message)) = packet.zip(message) else { return };
 
         let buffer = crossing.buffer();
-        let (left, earlier_brake) = self.flits.latest.get(&buffer).copied().unwrap_or_default();
-        crossing.taken = earlier_brake.filter(|_| sent.is_head()).map(|root| (left, root));
+        let (left, stalls) = self.flits.latest.entry(buffer).or_default();
+        let left = std::mem::replace(left, crossing.end);
+        if sent.is_head() {
+            let wait = flit.map_or(Time::ZERO, |head| crossing.start.saturating_sub(head.ready));
+            crossing.taken = stalls.main_root(wait).map(|root| (left, root));
+        }
         let root = match flit {
             Some(flit) => {
                 self.root_of_wait(&crossing, flit.ready.min(crossing.start), (Some(flit.buffer), owner))
             }
             None => self.on_uplink(packet, &crossing),
         };
-        let brake = root.or(flit.and_then(|flit| flit.brake)).or(earlier_brake.filter(|_| !sent.is_head()));
-        self.flits.latest.insert(buffer, (crossing.end, brake));
+        // The gap ahead of a flit is the time by which it came late, and then its wait here.
+        let came = flit.map_or(left, |flit| flit.ready.max(left));
+        let (lateness, wait) =
+            (if sent.is_head() { Time::ZERO } else { came - left }, crossing.start.saturating_sub(came));
+        let upstream = flit.and_then(|flit| flit.brake);
+        let brake = if lateness > wait { upstream.or(root) } else { root.or(upstream) };
+        if let Some(brake) = brake.filter(|_| flit.is_some()) {
+            add(&mut self.flits.latest.entry(buffer).or_default().1.0, brake, (lateness + wait).0);
+        }
 
         let link = &network.links[crossing.kind];
         let ready = crossing.start + link.latency + link.delay;
@@ -48,7 +59,7 @@ impl Tracer<'_> {
             let root = if at_source.is_some() {
                 flight.ready += network.links.full_rate(crossing.kind).time_for(Bytes(sent.offset.into()));
                 let wait = crossing.start.saturating_sub(flight.ready);
-                let main = self.flits.uplinks.entry(crossing.link).or_default().main_root(wait);
+                let main = self.flits.uplinks.entry(crossing.link).or_default().stalls.main_root(wait);
                 let latest = self.root_at_source(&mut flight, &crossing);
                 latest.map(|latest| main.filter(|_| latest != crossing.as_root()).unwrap_or(latest))
             } else {
@@ -66,8 +77,19 @@ impl Tracer<'_> {
         let [began, left] = std::mem::replace(&mut uplink.times, [crossing.start, crossing.end]);
         let root = self.links.root_of_wait(crossing, began.max(ready), (None, None), self.network).0?;
         if root != crossing.as_root() {
-            add(&mut uplink.stalls, root, crossing.start.saturating_sub(left.max(ready)).0);
+            add(&mut uplink.stalls.0, root, crossing.start.saturating_sub(left.max(ready)).0);
         }
         Some(root)
+    }
+
+    /// Forgets a packet that a router discards, if all of it has come by now.
+    pub(super) fn forget_if_discarded(&mut self, packet: Transmission) {
+        if !self.flits.discarded.is_empty()
+            && let Some(last) = self.flights.get(&packet).and_then(|flight| flight.hops.last())
+            && let Some(router) = self.flits.discarded.remove(&(packet, last.link))
+        {
+            self.flits.waiting.remove(&(router, packet));
+            self.flights.remove(&packet);
+        }
     }
 }

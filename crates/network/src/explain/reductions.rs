@@ -25,7 +25,7 @@ impl Tracer<'_> {
         result: Option<Manifest>,
         seen: &[Observation],
     ) {
-        let mut trail = None;
+        let (mut trail, mut awaited) = (None, Vec::new());
         match signal {
             Signal::Join(Contribution { tree, tag, rank, vector, .. }) => {
                 let open = OpenReduction { created: now, vector, evidence: Evidence::default() };
@@ -37,6 +37,7 @@ impl Tracer<'_> {
                     trail.transit += now - trail.hops.last().map_or(now, |hop| hop.start);
                 }
                 if let Some(trail) = trail.take_if(|_| matches!(self.node(here), Node::Endpoint(_))) {
+                    awaited = trail.hops[trail.hops.len() / 2..].to_vec();
                     self.on_result(piece.id(), *trail, result, now);
                 }
             }
@@ -45,17 +46,24 @@ impl Tracer<'_> {
         }
         for observation in seen {
             match *observation {
-                Observation::PieceQueued(id) => self.on_queued((here, id), trail.clone(), now),
+                Observation::PieceQueued(id) => self.on_queued((here, id), trail.clone(), &awaited, now),
                 Observation::PieceSent(sent) => self.on_piece(here, sent),
                 _ => {}
             }
         }
     }
 
-    fn on_queued(&mut self, place @ (here, id): (LpId, PieceId), trail: Option<Box<Trail>>, now: Time) {
+    fn on_queued(
+        &mut self,
+        place @ (here, id): (LpId, PieceId),
+        trail: Option<Box<Trail>>,
+        awaited: &[Hop],
+        now: Time,
+    ) {
         let rank = self.reductions.open.get(&(id.tree, id.tag, id.rank));
         let rank = rank.filter(|_| matches!(self.node(here), Node::Endpoint(_)));
-        let new = || Some(Box::new(Trail { began: rank?.created, ..Trail::default() }));
+        let new =
+            || Some(Box::new(Trail { began: rank?.created, awaited: awaited.to_vec(), ..Trail::default() }));
         if let Some(mut trail) = trail.or_else(new) {
             trail.ready = now;
             self.reductions.waiting.insert(place, trail);
@@ -105,6 +113,7 @@ impl Tracer<'_> {
     fn on_result(&mut self, id: PieceId, trail: Trail, manifest: Option<Manifest>, now: Time) {
         let rank = (id.tree, id.tag, id.rank);
         let Some(OpenReduction { evidence, .. }) = self.reductions.open.get_mut(&rank) else { return };
+        evidence.note_waits(&trail.awaited);
         evidence.note_waits(&trail.hops);
         trail.losses.iter().for_each(|&(root, time)| evidence.note_loss(root, time));
         let Some(manifest) = manifest else { return };

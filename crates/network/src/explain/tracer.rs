@@ -37,7 +37,7 @@ pub struct Tracer<'a> {
     open: Vec<BTreeMap<u32, OpenMessage>>,
     pub(super) links: Links,
     pub(super) accounts: Accounts,
-    flights: HashMap<Transmission, Box<Flight>>,
+    pub(super) flights: HashMap<Transmission, Box<Flight>>,
     pub(super) flits: Flits,
     pub(super) reductions: Reductions,
     /// The records of packets that have ended, to be used again.
@@ -158,7 +158,10 @@ impl<'a> Tracer<'a> {
 
     fn hear(&mut self, news: News) {
         match news {
-            News::Approaching(packet, flight) => _ = self.flights.insert(packet, flight),
+            News::Approaching(packet, flight) => {
+                self.flights.insert(packet, flight);
+                self.forget_if_discarded(packet);
+            }
             News::Flit(place, flit) => self.flits.expect(place, flit),
             News::Piece(place, trail) => self.reductions.expect(place, trail),
             News::HeadLost(packet, root, time) => self.on_lost_head(packet, root, time),
@@ -362,6 +365,7 @@ impl<'a> Tracer<'a> {
         if let Some(flight) = flight {
             self.lose(flight, root, time);
         } else if network.router.is_wormhole {
+            self.forget_if_discarded(packet);
             self.tell(network.placement.endpoint_lp(packet.source), News::HeadLost(packet, root, time));
         }
     }

@@ -36,6 +36,8 @@ pub struct Trail {
     /// The time that it has spent on links and in switches' delays.
     pub transit: Time,
     pub hops: SmallVec<[Hop; 8]>,
+    /// If its rank had to wait for room in the switches: the way down of the result that made some.
+    pub awaited: Vec<Hop>,
     pub losses: Vec<(Root, Time)>,
 }
 

@@ -60,8 +60,8 @@ impl BacklogTally {
 pub struct Allowance {
     /// Of an endpoint's link.
     pub picoseconds_a_byte: f64,
-    /// A message may take this long because a link has lost a packet.
-    pub timeout: Time,
+    /// A message may take this long without any queue.
+    pub latency: Time,
 }
 
 /// Some consecutive slices.
@@ -110,7 +110,7 @@ impl Backlog {
 
         // Larger messages take longer without any queue.
         let usual = early.clearing.mean * (late.mean_size / early.mean_size).max(1.0);
-        let (usual, length) = (usual.max(allowance.timeout.0 as f64), (period.end - period.start).0 as f64);
+        let (usual, length) = (usual.max(allowance.latency.0 as f64), (period.end - period.start).0 as f64);
         let chance = WALKS * (length * all.mean_size * allowance.picoseconds_a_byte).sqrt();
         // What rises much faster than time passes is a burst.
         let rises = chance.max(LEAST_GROWTH * length)..STEEPEST / 2.0 * length;

@@ -177,6 +177,23 @@ pub fn growth_beside_a_job(
     (grows && !is_chance && first > 0.0 && has_job(entry, totals, network)).then_some([first, last])
 }
 
+/// The same, if they got ever slower while a scale-up switch was in use. Its ports keep no count of how busy they were.
+pub fn growth_in_a_server(
+    entry: EntryId,
+    messages: &Messages,
+    totals: &Totals,
+    network: &Network,
+) -> Option<[f64; 2]> {
+    let (load, switch) = network.traffic[entry.index()].offered_load().zip(network.servers.scale_up)?;
+    let wire_time = load.wire_time.max(load.bit_picoseconds / switch.bandwidth.0 as f64);
+    slower_tail(
+        &messages.quarters,
+        ages(entry, load, network),
+        &OfferedLoad { wire_time, period: load.period.clone(), ..*load },
+    )
+    .filter(|_| totals.scale_up_messages + totals.forwarded_messages > 0)
+}
+
 fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
     let Growth { carried, backlog } = Growth::of(quarters, load).filter(|_| quarters.chunks(1).all(grows))?;
     let [before, after] = ages.map(|age| (age / load.gap).sqrt());

@@ -9,7 +9,9 @@ use warpsim_model::{Time, Warning};
 
 use super::backlog::Allowance;
 use super::link_load::{LinkAtLimit, link_in_doubt};
-use super::saturation::{Growth, Saturation, growth_beside_a_job, is_filling_wires, is_short};
+use super::saturation::{
+    Growth, Saturation, growth_beside_a_job, growth_in_a_server, is_filling_wires, is_short,
+};
 use super::totals::{Messages, Totals};
 use super::trend::LEAST_GROWTH;
 use super::window::Window;
@@ -35,29 +37,44 @@ pub fn warning(totals: &Totals, network: &Network) -> Option<Warning> {
         }
         _ => misplaced_window(messages, totals.last_delivery, network),
     };
-    let others = [slower_beside_a_job, growing_waits, standing_backlog];
+    let others = [slower_beside_a_job, slower_in_a_server, growing_waits, standing_backlog];
     Some(Warning {
         code: "not_steady",
         text: text.or_else(|| others.iter().find_map(|find| find(totals, network)))?,
     })
 }
 
+fn slower_in_a_server(totals: &Totals, network: &Network) -> Option<String> {
+    let text = Stream::lasting(totals, network).find_map(|stream @ Stream { entry, messages, .. }| {
+        let [first, last] = growth_in_a_server(entry, messages, totals, network)?.map(roughly);
+        Some(stream.near_the_limit(&format!(
+            "the slowest messages of {entry:?} took {first} in its first quarter and {last} in its last, perhaps at a scale-up port"
+        )))
+    });
+    text.filter(|_| Saturation::find(totals, network).is_none())
+}
+
 fn standing_backlog(totals: &Totals, network: &Network) -> Option<String> {
     if totals.backlogs.is_empty() || Saturation::find(totals, network).is_some() {
         return None;
     }
-    let (recording, changes) = (&network.recording, changes(network));
+    let (recording, changes) = (&network.recording, changes(totals, network));
     totals.backlogs.iter().find_map(|(&entry, backlog)| {
         let (load, age) =
             (network.traffic[entry.index()].offered_load(), |time| recording.since_beginning(entry, time));
         let end = age(recording.window.end().min(load.map_or(Time::MAX, |load| load.period.end)));
         let period = backlog.period().map(|all| all.start..all.end.min(end))?;
-        let period = without_changes(period, changes.iter().copied().map(age))
+        let least = LEAST_GROWTH * period.end.saturating_sub(period.start).0 as f64;
+        let matters = |change: &&(Time, f64)| change.1 >= least;
+        let period = without_changes(period, changes.iter().filter(matters).map(|&(time, _)| age(time)))
             .filter(|period| period.end > age(recording.window.from()))?;
         let has_lost = totals.series.sum.dropped > 0 && network.may_have_lost_packets(Time::MAX);
+        // A list's later messages may go further than its first.
+        let in_server = network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
+        let path = if load.is_none() { Time(network.round_trip().0 / 2) + in_server } else { Time::ZERO };
         let allowance = Allowance {
             picoseconds_a_byte: 8e12 / network.injection_bandwidth.0 as f64,
-            timeout: if has_lost { network.timeout() } else { Time::ZERO },
+            latency: if has_lost { path.max(network.timeout()) } else { path },
         };
         let [first, last] = backlog.growth(period, &allowance)?.map(roughly);
         let sign = format!(
@@ -70,14 +87,17 @@ fn standing_backlog(totals: &Totals, network: &Network) -> Option<String> {
     })
 }
 
-/// The times at which the scenario itself may raise latencies to another level, in order.
-fn changes(network: &Network) -> Vec<Time> {
+/// The times at which the scenario itself may raise latencies to another level, in order, and by how many picoseconds at most.
+fn changes(totals: &Totals, network: &Network) -> Vec<(Time, f64)> {
     let outages = network.outages().flat_map(|(.., outages)| outages);
-    let mut times = Vec::from_iter(outages.flat_map(|outage| [outage.start, outage.end]));
-    times.extend(network.traffic.iter().map(|pattern| pattern.volume().start));
-    times.sort_unstable();
-    times.dedup();
-    times
+    let mut changes =
+        Vec::from_iter(outages.flat_map(|outage| [(outage.start, f64::MAX), (outage.end, f64::MAX)]));
+    changes.extend(totals.entries.values().map(|messages| {
+        let start = Time::MAX - messages.since_first;
+        (start, messages.last_delivery.saturating_sub(start).0 as f64)
+    }));
+    changes.sort_unstable_by_key(|&(time, _)| time);
+    changes
 }
 
 /// The part of a `period` between two `changes`, if one is over half of it.

@@ -83,6 +83,8 @@ statistics! {
         /// Those that are known to have failed before the run is over.
         pub lost: Sum,
         pub last_delivery: Max<Time>,
+        /// From the creation of the first that was delivered, to the end of time.
+        pub since_first: Max<Time>,
         pub latency: Distribution,
         /// The payload of those that `latency` counts.
         pub measured_bytes: Sum,
@@ -240,6 +242,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             let messages = totals.entries.at(message.entry);
             messages.delivered += 1;
             messages.last_delivery.record(message.delivered);
+            messages.since_first.record(Time::MAX - message.created);
             let (quarters, latency) =
                 (&recording.quarters[message.entry.index()], message.delivered - message.created);
             if let Some(quarter) = quarters.containing(message.delivered) {

@@ -239,3 +239,39 @@ fn a_list_whose_later_part_is_heavier_but_is_carried_has_no_warning() {
         assert!(!is_list_unsteady((0..300).flat_map(round)), "{senders} senders");
     }
 }
+
+#[test]
+fn an_idle_list_whose_later_messages_go_further_has_no_warning() {
+    let rows =
+        String::from_iter((0..500).map(|nth| format!("{},0,{},64\n", nth * 100_000, 1 + nth / 250 * 18)));
+    assert!(!mesh("[20]").traffic("kind = 'trace', file = 't.csv'").file(&rows).run().warns_of("not_steady"));
+}
+
+#[test]
+fn a_job_that_follows_another_is_no_backlog_of_the_stream_beside_it() {
+    let study = switch(8).with(
+        "output.measure = { from = '200us', to = '400us' }
+        traffic = [
+            { kind = 'uniform', size = '256B', load = 0.02, duration = '400us' },
+            { name = 'a', kind = 'collective', operation = 'barrier', iterations = 2, compute = '100us' },
+            { after = 'a', kind = 'incast', to = [0], arrivals = 'together', messages = 1, size = '1MiB' },
+        ]",
+    );
+    let warnings = study.run().json["warnings"].to_string();
+    assert!(!warnings.contains("did not clear"), "{warnings}");
+}
+
+#[test]
+fn tiny_entries_elsewhere_do_not_hide_an_overloaded_scale_up_port() {
+    let tiny = "kind = 'uniform', endpoints = { first = 32, count = 2 }, size = '8B', arrivals = 'together', messages = 1";
+    let study = switch(64).with(&format!(
+        "servers = {{ endpoints = 32, scale_up = {{ bandwidth = '200Gbps', latency = '100ns' }} }}
+        output.measure = 'steady'
+        traffic = [
+            {{ kind = 'zipf', endpoints.count = 32, exponent = 1.0, size = '64KiB', load = 0.5, duration = '900us' }},
+            {{ {tiny}, start = '300us' }},
+            {{ {tiny}, start = '600us' }},
+        ]"
+    ));
+    assert_ne!(study.with("seed = 80").run().json["warnings"].to_string(), "[]");
+}

@@ -137,3 +137,25 @@ fn are_few_overloaded(runs: &[Tail], error: f64) -> Option<bool> {
     }
     (gain > MOST_WALKS * last.walk && grows(runs, error) == Some(true)).then_some(true)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The microseconds are those of 512 slow ports, of which each gets about 50 messages in the first run.
+    fn is_overloaded(length: f64, messages: [f64; 3], flows: [f64; 3]) -> Option<bool> {
+        let runs = |waits: [f64; 3], flows| {
+            let tail =
+                |(wait, length): (f64, f64)| Tail { length, wait, flows, walk: (6.66 * length).sqrt() };
+            waits.into_iter().zip([length, 2.0 * length, 4.0 * length]).map(tail).collect()
+        };
+        Tails { messages: runs(messages, 10.0), flows: runs(flows, 30.0), receivers: Vec::new() }
+            .is_overloaded(0.02, false)
+    }
+
+    #[test]
+    fn queues_that_are_still_filling_at_nine_tenths_of_the_limit_are_no_overload() {
+        assert_ne!(is_overloaded(360.0, [265.0, 449.0, 588.0], [177.0, 240.0, 326.0]), Some(true));
+        assert_eq!(is_overloaded(313.0, [301.0, 510.0, 777.0], [218.0, 349.0, 568.0]), Some(true));
+    }
+}

@@ -87,3 +87,28 @@ fn a_dead_link_is_blamed_for_a_reduction_that_never_ends() {
         assert!(cause["reason"] == "down" && cause["undelivered"] == 8, "{cause}");
     }
 }
+
+fn first_cause_in_a_tree(keys: &str) -> Value {
+    let links = "links.bandwidth = '100Gbps'\nlinks.latency = { endpoint = '2ns', global = '5ns' }";
+    let run = run(&format!("topology = {{ kind = 'fat-tree', radix = 8, tiers = 2 }}\n{links}\n{keys}"));
+    explain(&run, "")["causes"][0].take()
+}
+
+#[test]
+fn an_incast_of_packets_that_lie_across_several_routers_is_blamed_on_its_last_link() {
+    let cause = first_cause_in_a_tree(
+        "router = { delay = '5ns', buffer = '1KiB', flit = '128B' }
+        traffic = [{ kind = 'incast', to = [31], load = 0.0625, messages = 60, size = '4KiB' }]",
+    );
+    assert!(cause["to"] == 31 && cause["delay_share"].as_f64() > Some(0.8), "{cause}");
+}
+
+#[test]
+fn a_slow_link_is_blamed_for_an_allgather_whose_window_it_keeps_full() {
+    let cause = first_cause_in_a_tree(
+        "links.slow = [{ endpoint = 5, factor = 0.1 }]
+        router = { delay = '50ns', buffer = '1MiB', reduction = true }
+        traffic = [{ kind = 'collective', operation = 'allgather', algorithm = 'in-network', size = '4MiB' }]",
+    );
+    assert!(cause["reason"] == "slow" && cause["delay_share"].as_f64() > Some(0.8), "{cause}");
+}
