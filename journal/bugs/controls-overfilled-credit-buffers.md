@@ -23,6 +23,11 @@ With only those requests left out, nine stall again. Lost data still waits for t
 
 **Cost.** Up to three bare headers and their answers, for a connection that waits out a whole timeout.
 
+## It also kept `ugal` from its waypoints
+
+Another independent test found that two groups of a dragonfly then swapped their data in 2,111 µs and not 523. The queue stayed near the one at which `ugal` begins to look elsewhere. So under a routing with waypoints, `nscc` keeps its usual target,
+and a flood's victim may need a lower `target_delay` there. The test is `nscc_leaves_ugal_the_queues_by_which_it_finds_waypoints_among_credit_routers`. Under `minimal`, the lower target makes that swap 12% slower.
+
 ## `dcqcn` still leaves the link idle
 
 These were tried on the same ten floods. The figures are slowdowns.

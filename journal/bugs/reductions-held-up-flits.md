@@ -8,8 +8,10 @@
 
 **Fix.** While other traffic uses a link, a reduction's turn is one flit. Turns that the others can't use add up, to one packet's time. The messages take 1.15 µs, and 3.05 without the second rule. The reduction takes as long as with whole packets.
 
-**Test.** `small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction`. Its first form had a load of 0.3, at which the messages and their acknowledgements overload a leaf's input by themselves. A full FIFO can't make up for any wait,
-so they take 21 µs there (before: 53), and 100 µs beside ordinary flows of the same size. The test now has that load with a speedup of 2, where they take 3.0 µs (before: 7.1), and a load of 0.2 with none. It allows 1.1 times the time of whole packets, and allowed 3.
+**Test.** `small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction`. It has a load of 0.2, and one of 0.3 with a speedup of 2, where the messages take 3.0 µs and took 7.1.
+
+**Still open.** With no speedup they take 21 µs at a load of 0.3, where whole packets take 4.7. They took 53. At 0.25 it is 9.5 µs against 1.3, and was 44. The test's first form, with that load of 0.3, is still expected to fail, as `small_messages_in_flits_keep_up_beside_a_reduction_at_a_high_load`.
+The messages and their acknowledgements then need 89% or more of a leaf's input, so probably its FIFO can't make up for any wait. Beside ordinary flows in place of the reduction they take 100 µs.
 
 **Cost.** On a shared wormhole link a reduction has an event or two for each flit, as other packets do.
 

@@ -31,7 +31,7 @@ pub struct Blueprint {
     /// and far flows share queues, so a delay that they all aim for should follow from this.
     pub queue_delay: Time,
     /// Among routers with credits: the time that the endpoint's link takes to send what one of its buffers holds. A longer
-    /// queue backs up into the links of other flows.
+    /// queue backs up into the links of other flows. There is none under a routing with waypoints, which needs such queues to find other ways.
     pub buffer_time: Option<Time>,
     /// Whether switches trim packets.
     pub trims: bool,

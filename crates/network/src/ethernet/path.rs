@@ -94,7 +94,7 @@ pub struct Paths {
     /// `transport.base_rtt`.
     given: Option<Time>,
     /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
-    has_waypoints: bool,
+    pub has_waypoints: bool,
     leaves_own_router: bool,
     /// If they do so even in an idle network: their longest round trip. A waypoint can double all of a path but the links of its ends.
     always_by_waypoint: Option<Time>,

@@ -168,3 +168,18 @@ fn a_lone_flow_fills_its_link_though_all_its_packets_take_waypoints() {
         assert_fills_its_path(&valiant.with(&format!("transport.congestion_control = '{control}'")), 20, "");
     }
 }
+
+#[test]
+fn nscc_leaves_ugal_the_queues_by_which_it_finds_waypoints_among_credit_routers() {
+    let swap = Study::whole(crate::study::DRAGONFLY)
+        .with(
+            "links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '100ns', global = '500ns' } }
+             router = { delay = '100ns', buffer = '64KiB' }
+             routing.kind = 'ugal'
+             transport.kind = 'uet'",
+        )
+        .traffic("kind = 'shift', by = 8, endpoints.count = 16, arrivals = 'together', messages = 1, size = '8MiB'");
+    let [usual, free] = ["", "transport.congestion_control = 'none'"]
+        .map(|keys| swap.with(keys).run().real("completion_time_ps"));
+    assert!(usual < 1.4 * free, "it takes {usual} ps, and {free} with no control");
+}

@@ -103,15 +103,27 @@ fn a_late_reduction_changes_no_earlier_message_on_lossy_links() {
     assert!(with.starts_with(&without));
 }
 
-/// At the higher load, the messages and their acknowledgements fill a leaf's input. That can make up for a wait only with a speedup.
+/// Small messages at a `load` cross a tree beside a reduction: as whole packets, and as flits with some more `keys`.
+fn whole_and_in_flits(load: f64, keys: &str) -> [Outcome; 2] {
+    let small = format!("{{ kind = 'shift', by = 2, size = '14B', duration = '100us', load = {load} }}");
+    let tree = Study::new("topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }")
+        .with(WHOLE_RUN)
+        .with(&format!("router.reduction = true\ntraffic = [{small}, {{ {SUM} }}]"));
+    [tree.run(), tree.with("router.flit = '64B'").with(keys).run()]
+}
+
+/// Expected to fail: probably a nearly full FIFO can't make up for its heads' waits behind the reduction's flits.
+#[test]
+#[should_panic(expected = "flits are starved")]
+fn small_messages_in_flits_keep_up_beside_a_reduction_at_a_high_load() {
+    let [whole, flits] = whole_and_in_flits(0.3, "").map(|run| run.real("traffic/0/message_latency_ps/mean"));
+    assert!(flits < 3.0 * whole, "flits are starved: {flits} ps, and else {whole}");
+}
+
 #[test]
 fn small_messages_in_flits_get_their_share_of_several_links_beside_a_reduction() {
     for (load, speedup) in [(0.2, ""), (0.3, "router.speedup = 2")] {
-        let small = format!("{{ kind = 'shift', by = 2, size = '14B', duration = '100us', load = {load} }}");
-        let tree = Study::new("topology = { kind = 'clos', children = [2, 2], parents = [1, 2] }")
-            .with(WHOLE_RUN)
-            .with(&format!("router.reduction = true\ntraffic = [{small}, {{ {SUM} }}]"));
-        let runs = [tree.run(), tree.with("router.flit = '64B'").with(speedup).run()];
+        let runs = whole_and_in_flits(load, speedup);
         for figure in ["traffic/0/message_latency_ps/mean", "traffic/1/completion_time_ps"] {
             let [whole, flits] = runs.each_ref().map(|run| run.real(figure));
             assert!(flits < 1.1 * whole, "{figure} is {flits} with flits, and else {whole}");

@@ -118,7 +118,11 @@ fn a_ring_of_circuits_is_as_fast_as_a_ring_of_cables() {
 
 /// Seven endpoints flood an eighth with 28 MiB among credit routers. From 200 us on, a victim sends 2 MiB past them.
 fn lossless_flood(kind: &str, control: &str, buffer: &str) -> Outcome {
-    let flood = study(&format!(
+    under(&flood_past_victim(buffer), kind, control).run()
+}
+
+fn flood_past_victim(buffer: &str) -> Study {
+    study(&format!(
         "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 8 }}
          links.bandwidth = {{ endpoint = '100Gbps', local = '400Gbps' }}
          links.latency = {{ endpoint = '100ns', local = '300ns' }}
@@ -129,8 +133,15 @@ fn lossless_flood(kind: &str, control: &str, buffer: &str) -> Outcome {
          ]",
         at_once(1, "4MiB"),
         at_once(1, "2MiB")
-    ));
-    under(&flood, kind, control).run()
+    ))
+}
+
+/// Expected to fail: under a routing with waypoints, the default `target_delay` takes no notice of `router.buffer`.
+#[test]
+#[should_panic(expected = "it is too slow")]
+fn nscc_spares_a_floods_victim_among_small_buffers_under_valiant() {
+    let run = under(&flood_past_victim("64KiB"), "uet", "nscc").with("routing.kind = 'valiant'").run();
+    assert_within(microseconds(&run, 1) - 200.0, 1.35 * on_the_wire(2.0, 100.0));
 }
 
 #[test]

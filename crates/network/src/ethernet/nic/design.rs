@@ -107,7 +107,7 @@ struct Sort {
     rate: Bandwidth,
     standard: Time,
     buffer: Option<Bytes>,
-    /// Whether packets [may stray](Path::may_stray). The window then covers the standard round trip at least, or else those on the
+    /// Whether packets [may stray](Path::may_stray), and none is known to have. The window then covers the standard round trip at least, or else those on the
     /// long way would fill it. The network's longest would make it depend on links that no packet takes.
     may_stray: bool,
 }
@@ -178,7 +178,8 @@ impl NicDesign {
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
-            let buffer = has_credits.then(|| Bytes(parts.links[link].most_held.into()));
+            let buffer =
+                (has_credits && !paths.has_waypoints).then(|| Bytes(parts.links[link].most_held.into()));
             let (rate, standard) = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
             let sort = Sort { rate, standard, buffer, may_stray: false };
             let known = sorts.iter().position(|&other| other == sort);
@@ -281,6 +282,7 @@ impl NicDesign {
             self.paths.between(ends, now, way, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(by_waypoint * 2).saturating_add(queues);
+        let may_stray = may_stray && !way.has_waypoints;
         let slowest_round_trip = by_waypoint.max(round_trip);
         let round_trip = if way.has_waypoints { slowest_round_trip } else { round_trip };
         Terms {

@@ -7,7 +7,6 @@ mod timeouts;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time, prefetch};
 
-use self::timeouts::FormerTimeout;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::{Entropies, plane_of};
@@ -75,6 +74,13 @@ pub struct Connection {
     /// The sequence number of the packet with which it got busy. Grants name it by that.
     pub first: u32,
     former_timeout: FormerTimeout,
+}
+
+/// The timeout of the packets that left before a connection's path got longer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+struct FormerTimeout {
+    until: Time,
+    length: Time,
 }
 
 /// What a connection has learnt of the network, and keeps while it is idle.

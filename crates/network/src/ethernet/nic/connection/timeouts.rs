@@ -1,9 +1,8 @@
 //! What a connection does about silence: when its timer is due, what is then sent again, and what it asks its receiver.
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Random, Time, ensure};
 
-use super::{Connection, NicContext, Recovery, WaitsFor};
+use super::{Connection, FormerTimeout, NicContext, Recovery, WaitsFor};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
 use crate::ethernet::nic::design::Terms;
@@ -20,13 +19,6 @@ const MOST_BACK_OFF: u8 = 10;
 /// The least silence after which a connection sends a reminder, and how many times longer it must last for each further one.
 const FIRST_REMINDER: Time = Time::from_ns(100_000);
 const REMINDER_BACK_OFF: u64 = 4;
-
-/// The timeout of the packets that left before a connection's path got longer.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct FormerTimeout {
-    until: Time,
-    length: Time,
-}
 
 /// How much a request for grants asks for.
 #[derive(Clone, Copy, PartialEq, Eq)]
