@@ -153,6 +153,7 @@ Some things that the entries take for granted:
 - [The model's version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
 - [The model's version 29](version-29.md): Ethernet's slices and sweeps, GOAL's digests, and a trace's start.
 - [The model's version 30](version-30.md): the kept results, and what the fixes of 0.2.1 cost.
+- [The model's version 31](version-31.md): the same for 0.2.2.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
@@ -411,6 +412,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 
 ### Bugs of `0d4f9f07`
 
+- [A backlog that grew unevenly had no warning](bugs/a-backlog-that-grew-unevenly-had-no-warning.md)
 - [A design that deadlocked, and a run that stopped early, met their expectations](bugs/a-deadlock-met-its-expectations.md)
 - [A colleague's folder led its reader to files outside it](bugs/a-folder-leads-its-reader-elsewhere.md)
 - [A late in-network job changed earlier rows of `messages`](bugs/a-late-reduction-changed-earlier-rows.md)
@@ -418,38 +420,55 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A start committed before it had heard a listed machine that knew better](bugs/a-start-does-not-listen.md)
 - [An event that broke the layers, or could not be packed, failed a run](bugs/a-wrong-guess-could-break-layers-or-packing.md)
 - [A panic of the engine's passed for another's fault](bugs/an-engine-panic-passed-for-a-design-bug.md)
+- [A move to fewer hosts was announced and then forgotten](bugs/announced-move-is-forgotten.md)
 - [A packet that was sent on a wrong guess got no anti-message](bugs/b0-a-guessed-packet-was-not-cancelled.md)
 - [A failure in a hop, a visit or a batch ended a run in another way than the handler's](bugs/b1-fast-paths-ended-runs-differently.md)
 - [`buffer_limited` was wrong both ways](bugs/buffer-limited-was-wrong-both-ways.md)
 - [A Chakra trace hung, or ran as another job](bugs/chakra-ranks-disagree.md)
+- [`check` forecast far too little for inference and all-to-alls](bugs/check-forecast-too-little-for-inference.md)
 - [A checkpoint in another host's folder on the same disk was passed over](bugs/checkpoint-in-an-idle-folder.md)
 - [A class redrew paths, and a higher one could be slower](bugs/classes-changed-what-they-should-not.md)
 - [Collectives were several times slower than their links](bugs/collectives-far-from-the-wire.md)
+- [Congestion never lengthened a Chakra send](bugs/congestion-never-lengthened-a-chakra-send.md)
 - [Among credit routers, `nscc` and `rccc` did not spare a flood's victim](bugs/controls-overfilled-credit-buffers.md)
 - [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
 - [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
 - [The default gather, scatter, broadcast or reduce was up to 2.6 times slower than a named one](bugs/defaults-of-rooted-collectives-were-slow.md)
+- [Default algorithms went by formulas that could be several times out](bugs/defaults-went-by-crude-formulas.md)
 - [The documents contradicted each other](bugs/documents-contradict-each-other.md)
+- [A large double tree took up to 1.75 times its formula](bugs/double-tree-sent-whole-chunks.md)
 - [Commits were announced with too few copies, racks or votes](bugs/epoch-keeps-its-copies.md)
 - [Errors of S3 were sorted wrongly](bugs/errors-of-s3.md)
+- [`explain` blamed the wrong link for flits, and refused reductions](bugs/explain-missed-flits-and-reductions.md)
 - [`explain` overflowed on long runs](bugs/explain-overflowed-on-long-runs.md)
+- [`--overwrite` removed the old run for one that never began](bugs/failed-overwrite-has-removed-the-old-run.md)
 - [Some features never met in the random scenarios](bugs/features-never-met-in-random-scenarios.md)
 - [Figures and verdicts about links were wrong at their edges](bugs/figures-and-verdicts-of-links.md)
 - [Figures were cut to fit, in silence](bugs/figures-cut-to-fit.md)
 - [Files that real tools write were refused](bugs/files-of-real-tools-refused.md)
 - [A `finish` that looped or aborted hung or killed a run with `--until`](bugs/finish-of-a-partial-result-was-unguarded.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
+- [Following a path slowed short transfers, retransmissions and the simulator](bugs/following-a-path-had-costs.md)
 - [A launch on other machines did not ask the former ones](bugs/former-machines-are-not-asked.md)
 - [A run whose name in its store changed took commits back](bugs/former-name-in-a-store-is-no-floor.md)
+- [A run's former name in a store passed for its authority](bugs/former-name-in-a-store-is-not-told.md)
 - [A stopped run still computed from zero on other machines](bugs/gathered-checkpoint-is-missed.md)
+- [GraphML from networkx was refused if an attribute had two types](bugs/graphml-keys-of-one-name.md)
+- [An unused link redrew a graph's traffic, and renumbering its endpoints redrew its paths](bugs/graphs-redrew-traffic-and-paths.md)
 - [A guest joined another run than the one that it named](bugs/guest-joins-another-run.md)
 - [Guests and departing hosts stopped a healthy run](bugs/guests-and-leavers-stop-a-run.md)
 - [Speculation took far more than `--memory` allows](bugs/h3-speculation-passed-its-memory-limit.md)
+- [After an upgrade, a host that kept no files was refused](bugs/host-without-files-is-refused-after-an-upgrade.md)
 - [Hosts disagreed about who was in the run, and it hung](bugs/hosts-disagree-on-the-roster.md)
+- [`idle_latency_ps` guessed the plane of a message's short packet](bugs/idle-latency-guessed-the-plane.md)
 - [`idle_latency_ps` ignored connections in several planes](bugs/idle-latency-ignored-connections.md)
 - [Reductions in the network were 4 to 50 times too slow, or gave up](bugs/in-network-reduction-too-slow.md)
+- [A Slurm job that was submitted from a step used one node](bugs/job-inherits-a-step.md)
 - [Jobs were not those that were asked for](bugs/jobs-not-as-asked.md)
 - [Kept checkpoints left with the hosts that had them](bugs/kept-checkpoints-leave-with-a-host.md)
+- [`cpu_s` left out a killed host that no other outlived](bugs/killed-hosts-processor-time.md)
+- [Large designs had no verdict on deadlock](bugs/large-designs-had-no-verdict-on-deadlock.md)
+- [Nobody said why hosts that came late got no work](bugs/late-spares-get-no-notice.md)
 - [Traffic that began late was measured from time zero](bugs/late-traffic-is-measured-from-zero.md)
 - [A launcher attached to hosts that had reached `--until`, and failed](bugs/launcher-attaches-to-hosts-that-have-stopped.md)
 - [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
@@ -459,15 +478,19 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
 - [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)
 - [The listening hid other rules from the simulation](bugs/listening-hid-the-rules-of-quorum.md)
+- [Lone flows left their links idle under `valiant`, and with small packets](bugs/lone-flows-left-their-links-idle.md)
 - [A result that took long to compute was taken for a hung file](bugs/long-result-taken-for-a-hang.md)
+- [Long sequences trained 9% too fast](bugs/long-sequences-trained-too-fast.md)
 - [Flows waited while their whole path was idle](bugs/m1-stalls.md)
 - [Classes lost their priority, and links that no packet took changed results](bugs/m5-m7-classes-and-unused-links.md)
+- [A store's address that had lost a part was not refused](bugs/mangled-store-addresses.md)
 - [A host with no run name printed below a later start](bugs/nameless-hosts-print-late.md)
 - [Nodes and cables of a topology file were merged, doubled or dropped](bugs/nodes-merged-or-dropped.md)
 - [A file's own numbers were taken for positions](bugs/numbers-taken-for-positions.md)
 - [Odd cells and hints at a unit were passed over in silence](bugs/odd-cells-under-second-names.md)
 - [An earlier run's folder took a run past `--until`](bugs/old-folder-takes-a-run-past-until.md)
 - [A host of 0.1.0 was said to have another secret](bugs/old-release-is-said-to-have-another-secret.md)
+- [One host's folder answered for all hosts of its machine](bugs/one-folder-answers-for-its-machine.md)
 - [What the laws of inputs and of warnings found, and is still open](bugs/open-finds-of-the-laws-of-inputs-and-warnings.md)
 - [Overloads by lists, services and scale-up traffic had no warning](bugs/overloads-had-no-warning.md)
 - [The overload of a timed list was missed, or falsely reported](bugs/overloads-of-lists-were-misjudged.md)
@@ -476,17 +499,21 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [`--overwrite` removed a launched run whose hosts were at work](bugs/overwrite-removes-a-run-that-goes-on.md)
 - [A partial result had the tables of another time, or replaced a later one](bugs/partial-results-and-their-tables.md)
 - [Partial tables counted bytes that were only booked](bugs/partial-tables-counted-booked-bytes.md)
+- [A backup's partial tables passed for those of the result](bugs/partial-tables-pass-for-the-results.md)
 - [A passing refusal of etcd ended all followers](bugs/passing-refusal-of-etcd-ends-followers.md)
 - [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
 - [Python calls that keep other checkpoints shared a folder](bugs/python-calls-shared-a-folder.md)
 - [Under `rccc`, a small message waited a timeout in an idle network](bugs/rccc-request-names-a-closed-message.md)
 - [Readers took another run's figures for a folder's own](bugs/readers-believe-another-runs-figures.md)
 - [A reduction starved small messages, and changed a run before it began](bugs/reductions-disturbed-other-traffic.md)
+- [A reduction held up wormhole routers, and counted its packets early](bugs/reductions-held-up-flits.md)
 - [A refused `--overwrite` had already removed the old result](bugs/refused-overwrite-removes-the-result.md)
 - [A refused search had removed the earlier answer](bugs/refused-search-removes-the-answer.md)
 - [A run that was stopped, and launched on fewer machines, computed from zero](bugs/relaunch-on-other-machines.md)
 - [Another name or a rack on a line lost the checkpoint](bugs/renamed-line-loses-the-checkpoint.md)
+- [`report` counted a folder twice](bugs/report-counted-a-folder-twice.md)
 - [`saturate` believed runs that were too short](bugs/saturate-believed-short-runs.md)
+- [`saturate` took one unlucky message for an overload](bugs/saturate-took-bad-luck-for-an-overload.md)
 - [Many outages or ignored keys took quadratic time to read](bugs/scenarios-took-quadratic-time-to-read.md)
 - [Hosts could not be launched from a file system without hard links](bugs/secret-needs-hard-links.md)
 - [A sequential run's checkpoint was found only by host 0](bugs/sequential-checkpoint-not-found.md)
@@ -496,10 +523,13 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
 - [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
 - [Small topology files took exponential or quadratic time](bugs/small-topology-files-cost-too-much.md)
+- [Tables that spaces part were read in the wrong columns](bugs/spaces-shifted-a-tables-columns.md)
 - [A connection that sprays kept sending into a dead plane](bugs/spraying-into-a-dead-plane.md)
 - [Stored results did not open, and a sweep wrote over its stored tables](bugs/stored-results-do-not-open.md)
+- [A sweep lost an earlier release's rows once it had gained runs](bugs/stored-rows-are-dropped-after-an-addition.md)
 - [A sweep's report drew another run, and a stored sweep lost rows](bugs/sweep-takes-other-runs-for-its-own.md)
 - [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
+- [`swift` slept for a thousand round trips after a short outage](bugs/swift-slept-after-an-outage.md)
 - [The sequential reference shared a fast path with what it checks](bugs/t3-the-reference-took-hops.md)
 - [Differential tests passed after a crash, and one failed a sound run](bugs/tests-that-hid-crashes.md)
 - [The bisection counted dark and slow links at their full rate](bugs/the-bisection-counted-dark-and-slow-links.md)
@@ -510,6 +540,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [The report held every sample in memory](bugs/the-report-held-every-sample.md)
 - [The report and `explain` left out faults, windows and runs](bugs/the-report-left-out-faults-and-runs.md)
 - [Of two columns for one thing, one was dropped in silence](bugs/two-columns-for-one-thing.md)
+- [A unit in a title, a comment or a column of its own was dropped](bugs/units-apart-from-a-column-were-dropped.md)
+- [A list of messages of which no line was understood ran as an empty one](bugs/unreadable-list-of-messages-ran-as-empty.md)
 - [A fast link that no packet took changed results](bugs/unused-fast-links.md)
 - [Edited reports and users' folders were removed by their names](bugs/users-files-are-removed-by-their-names.md)
 - [`verify` passed wrong partial results, wrong tables and lost files](bugs/verify-passed-wrong-partial-files.md)
