@@ -59,3 +59,4 @@ The simulation has since shown that [a move was forgotten](announced-move-is-for
 
 `connections_that_are_turned_away_take_no_time_from_a_hosts_own_threads` allowed its thread one tick of processor time, and met three at a load of 500. Starting the gate's thread counts towards that.
 It now allows 100 context switches for the 10,000 connections, and a third of the stranger's own ticks in case the thread spins.
+**Checked independently.** It caught all of five planted bugs in every run, and the old form missed one of them now and then. It passes 30 ms that are spent once, at the start, which the old form did not.
