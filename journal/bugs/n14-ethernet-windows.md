@@ -34,3 +34,6 @@ Asking for 10% to gain lost 16 true warnings to remove one false one. Excusing a
 **A third attempt.** 1,621 new jobs were run with windows of 2, 4 and 16 times the size. Of 760 warned, 29 gain under 3%, and 33 of the 737 that gain over 10% have no warning.
 Blaming congested waits too, in a lone job whose messages all start together while no link is busy for 80% of the time, found 7 of the 33 and added no false one. It was left out, since it would blame an incast that a loss or a rendezvous draws out, and those jobs had neither.
 No rule removed false warnings without losing true ones. Eleven of the 29 are beside `buffer_limited`, but silence there loses 7. Silence where congestion control held senders for longer removes 3 and loses 1. On 745 of the jobs, silence after marks removed 2 and lost 5.
+
+**A simple case that is still missed.** A lone `uet` flow of 1,500 B packets takes 508 µs with a window of 20 KiB and 350 µs with 64 KiB, and has no warning. The cause has not been traced.
+`a_window_just_above_a_batch_of_acknowledgements_gets_its_warning` is expected to fail.
