@@ -26,6 +26,11 @@ Above 128 ranks, `direct` is taken if it beats all others by 15%.
 The first version kept the law in all 4,000 cases, but made two defaults on a mesh nearly three times slower: it knew no single links. It also played a tree step by step, and so missed that a root's messages all go first.
 And it charged for acknowledgements that come after the last message has left. `the_default_on_a_mesh_knows_that_flows_meet_on_its_links` has the mesh.
 
+The second saw only one of a job's groups, though the others share its links. `examples/rail-cluster.toml` without rails became 5% slower, and another case 30%. Now each message stands for theirs too:
+`the_default_knows_that_a_jobs_other_groups_share_the_taper`. Before that last change, which leaves a lone group as it was, the law held for 4,700 new seeds.
+
+In `examples/two-jobs.toml` the experts are now quicker, alone (824 µs for 838) and beside the solver (908 for 917). So the slowdowns are 1.10 and 1.29, for 1.09 and 1.30, and its text and test have those.
+
 **Cost.** Defaults move. Where `direct` now wins, a run has far more messages: 2.1 million and not 10,000 for 64 KiB among 1,024 ranks, in 13 times the packets.
 Choosing an allreduce takes about a second for 16,384 ranks and five for 131,072, in a development build on busy cores.
 

@@ -104,3 +104,11 @@ fn the_default_on_a_mesh_knows_that_flows_meet_on_its_links() {
     assert_no_excess(&study, "operation = 'allgather', size = '1400kB'");
     assert_no_excess(&study, "operation = 'broadcast', size = '160kB'");
 }
+
+#[test]
+fn the_default_knows_that_a_jobs_other_groups_share_the_taper() {
+    let entry = "kind = 'training', layers = 1, hidden = 200, sequence = 1, batch = 8, parallel = { tensor = 8, data = 8 }";
+    let study = tree(8, 1).with("host.flops = inf\nhost.message_overhead = '1us'");
+    let (default, best, name) = default_and_best(&study, entry);
+    assert!(default < 1.15 * best, "{default} against {best} by {name}");
+}

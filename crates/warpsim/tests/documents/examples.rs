@@ -116,7 +116,7 @@ fn each_of_two_jobs_is_slower_than_it_is_alone() {
         figure(&together, &path) / figure(alone, &path)
     };
     let slowdowns = (slowdown(0, &experts), slowdown(1, &solver));
-    assert!((1.04..1.1).contains(&slowdowns.0) && slowdowns.1 > 1.3, "{slowdowns:?}");
+    assert!((1.07..1.13).contains(&slowdowns.0) && (1.27..1.33).contains(&slowdowns.1), "{slowdowns:?}");
 }
 
 #[test]

@@ -66,6 +66,21 @@ impl Message {
         Self { places, alone: work.0 as f64 + handshake.0 as f64 + on_the_way, services }
     }
 
+    /// Other groups send alike at the same time, so it stands for so many messages at its endpoints, and so many between routers.
+    pub fn alongside(&mut self, [at_endpoints, between_routers]: [f64; 2]) {
+        let (wire, mut longest) = (self.services.get(1).map_or(0.0, |it| it.1), 0.0_f64);
+        for (queue, time) in &mut self.services {
+            let messages = if matches!(queue, Queue::Fabric(..) | Queue::Output(_)) {
+                between_routers
+            } else {
+                at_endpoints
+            };
+            longest = longest.max(messages * time.min(wire));
+            *time *= messages;
+        }
+        self.alone += longest - wire;
+    }
+
     /// Has it take no more of the fabric than so many messages would of one link.
     pub fn limit_crowding(&mut self, messages: f64) {
         if let [_, (_, wire), _, (_, out), (_, back), ..] = &mut self.services[..] {

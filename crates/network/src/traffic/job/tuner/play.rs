@@ -119,6 +119,7 @@ impl<'a, 'b> Play<'a, 'b> {
                 for peer in step.peers() {
                     let mut message = self.message([place, peer], step.size);
                     message.limit_crowding(1.0);
+                    message.alongside(self.layout.alongside);
                     comings.push((peer, number, self.queues.send(&message, 1.0, now)));
                     on_sent(message);
                 }
@@ -149,6 +150,7 @@ impl<'a, 'b> Play<'a, 'b> {
         in_order.sort_by(|a, b| a.0.total_cmp(&b.0));
         for (sent, message) in in_order {
             message.limit_crowding(count);
+            message.alongside(self.layout.alongside);
             let clock = &mut self.clocks[message.places[1] as usize];
             *clock = clock.max(self.queues.send(message, copies, sent));
         }
@@ -175,8 +177,9 @@ impl<'a, 'b> Play<'a, 'b> {
         };
         let (size, seats) =
             (phase.size(0), (0..count).flat_map(|ring| (0..collective.ranks).map(move |it| (ring, it))));
-        let hops =
+        let mut hops =
             Vec::from_iter(seats.map(|(ring, place)| self.message([place, successor(ring, place)], size)));
+        hops.iter_mut().for_each(|hop| hop.alongside(self.layout.alongside));
         let work = phase.work(size, self.entry.host_costs()).0 as f64;
         let mean = |of: fn(&Message) -> f64| hops.iter().map(of).sum::<f64>() / hops.len() as f64 + work;
         let (hop, gap) =
