@@ -15,3 +15,4 @@ A first version confirmed after the layout's least delay, which depends on links
 ## Not fixed: waits that a PyTorch trace lacks
 
 Those are not in the file, so they would have to be guessed from recorded times. That is a new feature, and was not tried.
+The expected failure is `a_kernel_that_began_as_another_streams_collective_ended_waits_for_it`.

@@ -95,3 +95,17 @@ fn a_trace_of_the_host_alone_is_refused_since_it_would_send_nothing() {
     let nodes = [call("nccl:all_reduce", "")];
     assert_refused(trace(&[&nodes, &nodes]), "node 0 (nccl:all_reduce): it calls NCCL");
 }
+
+/// Expected to fail: only the recorded times show that wait, and they are not used.
+#[test]
+#[should_panic(expected = "the kernel did not wait")]
+fn a_kernel_that_began_as_another_streams_collective_ended_waits_for_it() {
+    let on = |node: Node, stream, start| node.with_number("stream", stream).with_fields(number(6, start));
+    let swap = Node::collective(ALLGATHER, 1200, "").with_fields(number(7, 50));
+    let nodes = [call("step", ""), on(swap, 20, 100), on(Node::compute(3, 0), 7, 150)];
+    assert_eq!(
+        time(&trace(&[&nodes, &nodes])),
+        LATENCY_PS + PACKET_PS + 3_000_000,
+        "the kernel did not wait"
+    );
+}
