@@ -17,9 +17,14 @@ With `--store`, a checkpoint that it could not announce raised the folder's last
 
 **With a store or an etcd.** That left such runs to lose all their work. The checkpoint is now written to the folder, copied to the store, and committed there and in etcd, after the wait for another start's lease (`sequential_services.rs`).
 At its start the run fetches the store's latest marked checkpoint, so it outlives its disk. It prints no line below either's last commit, and none if they can't be read.
-Tests: the last three in `folders/sequential.rs`, and `a_sequential_run_leaves_the_commit_of_its_signal_there`. A store or an etcd that fails now holds the start up for 15 s or more.
+Tests: those with a store in `folders/sequential.rs`, and `a_sequential_run_leaves_the_commit_of_its_signal_there`. A store or an etcd that fails now holds the start up for 15 s or more.
 
 **`--take-over` was needed twice.** An independent test of the operator's tools found that a sequential run's commit did not use that flag up, since it wrote nothing in `authority.json`. It now notes each commit there as a host does, with the id that the run has in its store or its etcd.
 Tests: `a_sequential_runs_commit_uses_take_over_up`, and the one after it.
 
 **One damaged piece lost both copies,** since a name that was there was not copied. An independent test found that. Each start now reads both, and mends either: `a_sequential_run_mends_either_copy_of_its_checkpoint_from_the_other`.
+
+**A commit went back** if hosts that were started by hand had meanwhile gone on under their own name. An independent test found that. The last commit now includes the parts that share an id with the run's own: `a_sequential_run_announces_nothing_below_a_part_of_the_store_that_shares_its_id`.
+
+**Still open, and not yet tried.** Under a new default name it saves its work but announces nothing without `--take-over`: `a_sequential_run_with_a_store_commits_after_a_move`.
+Repeating a launcher's last commit does not use that flag up: `a_sequential_run_that_repeats_a_launchers_last_commit_uses_take_over_up`.

@@ -13,6 +13,8 @@ use warpsim_recovery::{HostId, Proposal, RunState};
 use warpsim_store::Store;
 
 use crate::authority::Etcd;
+use crate::storage::other_names::last_commits;
+use crate::storage::shared_store::open_store;
 use crate::{Error, Settings, existing_store};
 
 /// For how long a failure is waited out. A run that is stopping has a minute in all.
@@ -25,11 +27,31 @@ impl SequentialServices {
     /// The last commit that either has.
     pub async fn last_commit(&self) -> Result<Time, Error> {
         let in_store = async || match self.used_store()? {
-            Some(store) => Ok(store.checkpoints().await.map_err(failed)?.pop_last().map(|last| last.time)),
+            Some(store) => self.last_commit_in(&store).await.map(Some),
             None => Ok(None),
         };
         let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
         Ok(persist(in_store).await?.max(in_etcd).unwrap_or_default())
+    }
+
+    /// That of the run's `own` part, and of any other that shares an id with it.
+    async fn last_commit_in(&self, own: &Store) -> Result<Time, Error> {
+        let read = async |part: &Store| {
+            let last = part.checkpoints().await?.pop_last().map_or(Time::ZERO, |last| last.time);
+            Ok::<_, warpsim_store::Error>((part.run_ids().await?, last))
+        };
+        let ((ids, last), mut parts) = (read(own).await.map_err(failed)?, Vec::new());
+        if let Some(url) = self.0.store.as_ref().filter(|_| !self.0.has_run_name && !ids.is_empty()) {
+            for part in open_store(url, &self.0.job)?.runs().await.map_err(failed)? {
+                match read(&part).await {
+                    Err(error) if error.may_pass() => return Err(failed(error)),
+                    // One that is refused is another user's.
+                    found => parts.extend(found),
+                }
+            }
+        }
+        let joined = last_commits(&parts);
+        Ok(ids.iter().filter_map(|id| joined.get(id).copied()).fold(last, Time::max))
     }
 
     /// The ids that the run has in them.

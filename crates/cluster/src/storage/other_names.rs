@@ -167,7 +167,7 @@ async fn ids_in(context: &Context, part: &Store) -> Result<(BTreeSet<RunId>, Tim
 }
 
 /// For each id, the last commit in any part that it leads to, through ids that parts share.
-fn last_commits(parts: &[(BTreeSet<RunId>, Time)]) -> BTreeMap<RunId, Time> {
+pub(crate) fn last_commits(parts: &[(BTreeSet<RunId>, Time)]) -> BTreeMap<RunId, Time> {
     let (mut times, mut has_changed) = (BTreeMap::new(), true);
     while std::mem::take(&mut has_changed) {
         for (ids, last) in parts {

@@ -166,3 +166,41 @@ fn a_sequential_run_with_a_store_commits_its_work_at_a_signal() {
     kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
     assert_eq!(run.finish().status, Some(1), "it died at the signal");
 }
+
+/// The commits of a run with a store that is stopped at once.
+fn commits_at_a_signal(desk: &Desk, out: &str) -> Vec<u64> {
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --store store --out {out}"));
+    run.await_line("started");
+    kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+    picoseconds(&run.finish().ends_with(1, "with a checkpoint at"), "commit")
+}
+
+#[test]
+fn a_sequential_run_announces_nothing_below_a_part_of_the_store_that_shares_its_id() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "--store store");
+    let other = "0".repeat(32);
+    desk.shell(&format!("cd store/*/*; cp -r * {other}; touch {other}/commits/9000000000000-1"));
+    assert_eq!(commits_at_a_signal(&desk, "out"), [0u64; 0]);
+}
+
+/// Expected to fail: it looks for the id that its folder remembers only under its present name.
+#[test]
+#[should_panic(expected = "it is silent")]
+fn a_sequential_run_with_a_store_commits_after_a_move() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "--store store");
+    desk.shell("mv out moved");
+    assert!(!commits_at_a_signal(&desk, "moved").is_empty(), "it is silent");
+}
+
+/// Expected to fail: the launcher's folder still remembers the store, until there is a later commit.
+#[test]
+#[should_panic(expected = "it is needed again")]
+fn a_sequential_run_that_repeats_a_launchers_last_commit_uses_take_over_up() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.run("--hosts hosts.txt --launch env --workers 1 --store store --out out --until 10us");
+    assert_eq!(desk.run("--sequential --take-over --out out --until 10us").times("commit"), [10]);
+    assert_eq!(desk.run("--sequential --out out --until 20us").times("commit"), [20], "it is needed again");
+}
