@@ -29,7 +29,8 @@ That version also asked for more bytes under way late than early. The condition 
 **What failed.** The bytes alone missed a sixth of the hot ports, and doubled the false warnings of the random fabrics. The time alone warned of a quarter of the short lists that were carried, for one late large message.
 
 **The law** asks for one doubling again. It can't ask for a warning at every one. Seed 275 doubles by chance at a load of 0.18, and falls back. In the first run of seed 766 nothing has happened yet.
-So the longer run must have a warning unless the tail has levelled off by eight times the length, and so must the shorter if its own tail had begun to grow. That holds for the seeds below 1,000, and for the new ones from 2,000 to 2,999.
+So the longer run must have a warning unless the tail has levelled off by eight times the length, and so must the shorter if its own tail had begun to grow. As before, both must have one if the tail doubles twice.
+Of the seeds below 1,000, 270 and 766 still break that, where five broke the weaker law. Neither's first run shows any growth. Of the new seeds from 2,000 to 3,499, 3138 and 3448 break it. They were not looked into.
 
 **Tests.** `laws_of_warnings.rs`, `a_short_stream_that_overloads_one_scale_up_port_has_a_warning`, `most_overloads_by_very_unequal_messages_have_a_warning`, `a_list_has_a_warning_though_few_of_its_messages_overload_a_link`.
 
@@ -38,4 +39,4 @@ So the longer run must have a warning unless the tail has levelled off by eight 
 **Checked independently.** An idle list whose later messages go further got the warning, and so did a stream beside a job that starts by `after`. Two tiny entries hid an overloaded port, since the rule for scale-up ports had been removed.
 That rule is back, entries count from their first message and only if they last, and a list is allowed the longest path. The table was not measured again. The last three tests of `misleading_figures.rs` have these cases.
 
-**What is left.** A list with about three large messages mostly ends before its overload shows.
+**What is left.** A list with about three large messages mostly ends before its overload shows. So can a stream: `an_overload_that_has_hardly_begun_has_a_warning` is expected to fail.

@@ -1,6 +1,6 @@
 # What the laws of inputs and of warnings found, and is still open
 
-Both run on the random fabrics of `laws.rs`. The second has [since been fixed](a-backlog-that-grew-unevenly-had-no-warning.md).
+Both run on the random fabrics of `laws.rs`. The second has [since been mostly fixed](a-backlog-that-grew-unevenly-had-no-warning.md).
 
 ## Endpoints' numbers draw the paths
 

@@ -249,12 +249,16 @@ fn an_idle_list_whose_later_messages_go_further_has_no_warning() {
 
 #[test]
 fn a_job_that_follows_another_is_no_backlog_of_the_stream_beside_it() {
-    let study = switch(8).with(
-        "output.measure = { from = '200us', to = '400us' }
+    let study = Study::new("topology = { kind = 'fat-tree', radix = 4, tiers = 3 }").with(
+        "router.buffer = '1MiB'
+        routing.kind = 'adaptive'
+        links.latency.global = '100ns'
+        transport = { mtu = '4KiB', window = '1MiB' }
+        output.measure = { from = '200us', to = '400us' }
         traffic = [
             { kind = 'uniform', size = '256B', load = 0.02, duration = '400us' },
             { name = 'a', kind = 'collective', operation = 'barrier', iterations = 2, compute = '100us' },
-            { after = 'a', kind = 'incast', to = [0], arrivals = 'together', messages = 1, size = '1MiB' },
+            { after = 'a', kind = 'allreduce', algorithm = 'ring', size = '2MiB', iterations = 2 },
         ]",
     );
     let warnings = study.run().json["warnings"].to_string();
