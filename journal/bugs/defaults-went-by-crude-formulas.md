@@ -33,6 +33,8 @@ In `examples/two-jobs.toml` the experts are now quicker, alone (824 µs for 838)
 
 **Cost.** Defaults move. Where `direct` now wins, a run has far more messages: 2.1 million and not 10,000 for 64 KiB among 1,024 ranks, in 13 times the packets.
 Choosing an allreduce takes about a second for 16,384 ranks and five for 131,072, in a development build on busy cores.
+An independent test measured more. An allreduce of 8 B among 1,024 ranks takes 6.9 µs and not 12.0, but 18 s of a processor and not 0.07, in 388 MB and not 27. `check` of a mesh of 256 × 256 takes 12 s and not 0.07.
+A named `algorithm` avoids both costs.
 
 ## Not fixed
 
