@@ -121,6 +121,14 @@ pub(crate) fn give_up(out: &Path, job: &Job, keeps_checkpoints: bool) -> Result<
     })
 }
 
+/// Puts back the last run that was set aside, if it `is_wanted` and its successor never began. It is for a run that this build has
+/// no job for. If the folder is busy, [`Successor::enter`] will say so.
+pub(crate) fn recall(out: &Path, is_wanted: impl Fn(&Path) -> bool) {
+    _ = put_back(out, |out| {
+        set_aside::runs_in(out).last().is_some_and(|run| is_wanted(run)) && has_saved_nothing(out)
+    });
+}
+
 /// Whether the folder is seen to have no verdict, and no record of any job's commit.
 fn has_saved_nothing(out: &Path) -> bool {
     let look = || {

@@ -29,6 +29,11 @@ impl Values {
 
     fn new(kind: &ModelKind, mut table: toml::Table, models: &[ModelKind]) -> Self {
         kind.remove_other_models(&mut table, models);
+        // `--seeds` spells out the seed that a run has had by default.
+        let default = (kind.schema)()["properties"]["seed"]["default"].as_i64();
+        if default.is_some() && table.get("seed").and_then(toml::Value::as_integer) == default {
+            table.retain(|key, _| key != "seed");
+        }
         Self(kind.name.to_owned(), table.to_string())
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use crate::desk::{Desk, Finished};
+use crate::failing_writes::{self, call_with_fault};
 
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stored-by");
 const SWEEP: &str = "sweep design.toml --vary traffic.0.load=0.2 --workers 1 --out sweep";
@@ -258,4 +259,36 @@ fn a_host_that_kept_no_files_of_an_earlier_releases_run_says_where_they_are() {
     let shown =
         look(&desk, "host design.toml --hosts hosts.txt --index 1", "bare").ends_with(0, "Another release");
     assert!(shown.stdout.contains("on host 0 (127.0.0.1)"), "{}", shown.stdout);
+}
+
+#[test]
+fn a_sweep_that_was_stored_without_seeds_keeps_its_rows_as_those_of_the_first_seed() {
+    const UNSEEDED: &str = "sweep design.toml --vary traffic.0.load=0.2 --workers 1 --out unseeded-sweep";
+    let desk = desk_of("0.2.0");
+    let stored = rows(&desk, "unseeded-sweep/results.csv").remove(0);
+    for (seeds, words) in [("--seeds 2", "made 1 of the 2 runs"), ("", "made 1 of the 1 runs")] {
+        desk.call(&format!("{UNSEEDED} {seeds}")).ends_with(0, words);
+        let first = rows(&desk, "unseeded-sweep/results.csv").remove(0);
+        stored.iter().for_each(|(column, cell)| assert_eq!(first.get(column), Some(cell), "{column}"));
+    }
+}
+
+/// This release refuses `traces.toml`, so no job of its own can be compared with that run's.
+#[test]
+fn a_stored_result_opens_again_after_an_overwrite_was_killed_at_any_rename() {
+    let desk = failing_writes::desk();
+    desk.shell(&format!("cp -r '{STORED}-0.1.0'/* ."));
+    for (scenario, stored) in [("design.toml", "run"), ("traces.toml", "traces-run")] {
+        for turn in 1.. {
+            desk.shell(&format!("rm -rf out; cp -r {stored} out"));
+            let overwrite = "run design.toml --sequential --overwrite --out out";
+            call_with_fault(&desk, overwrite, ("crash", ""), turn).expect("it has yet to name its result");
+            if desk.path("out/result.json").exists() {
+                assert!(turn > 5);
+                break;
+            }
+            desk.call(&format!("run {scenario} --workers 1 --out out")).ends_with(0, "Another release");
+            desk.shell(&format!("diff -r --exclude=.lock {stored} out"));
+        }
+    }
 }
