@@ -58,7 +58,7 @@ impl Study {
     /// Reads the folders of runs and of sweeps.
     pub fn read(folders: &[PathBuf], take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let (mut titles, mut sources, mut pending) = (Vec::new(), Vec::new(), Vec::new());
-        let folders = &distinct(folders);
+        let folders = &distinct(folders)?;
         for folder in folders {
             let name = name_among(folder, folders);
             if let Some(sweep) = Sweep::read(folder)? {
@@ -91,14 +91,17 @@ impl Study {
     }
 }
 
-/// Takes each folder once, however it is spelt, since a run that came twice would count as two samples.
-fn distinct(folders: &[PathBuf]) -> Vec<PathBuf> {
+/// Takes each folder once, however it is spelt, since a run that came twice would count as two samples. A run that comes with
+/// its sweep is left to that.
+fn distinct(folders: &[PathBuf]) -> Result<Vec<PathBuf>, Unreadable> {
+    let place = |folder: &PathBuf| folder.canonicalize().unwrap_or_else(|_| folder.clone());
     let mut seen = BTreeSet::new();
-    folders
-        .iter()
-        .filter(|&it| seen.insert(it.canonicalize().unwrap_or_else(|_| it.clone())))
-        .cloned()
-        .collect()
+    for folder in folders {
+        for run in Sweep::read(folder)?.into_iter().flat_map(|sweep| sweep.sources(folder, "")) {
+            seen.extend(run.is_over()?.then(|| place(&run.folder)));
+        }
+    }
+    Ok(folders.iter().filter(|folder| seen.insert(place(folder))).cloned().collect())
 }
 
 /// The places of the runs whose tables are drawn: the first seed of each point, evenly spread if there are too many, and then

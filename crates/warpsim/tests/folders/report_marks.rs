@@ -102,3 +102,13 @@ fn a_sweep_that_is_named_twice_is_reported_once() {
     });
     assert!(once == twice, "its runs count twice");
 }
+
+#[test]
+fn a_run_that_is_named_beside_its_sweep_is_reported_once() {
+    let desk = Desk::new();
+    desk.call("sweep design.toml --seeds 2 --out out").ends_with(0, "");
+    let run = format!("out/{}", desk.json("out/sweep.json")["runs"][1]["folder"].as_str().unwrap());
+    let pages = ["out".into(), format!("out ./{run}"), format!("{run} out")]
+        .map(|folders| desk.read(desk.call(&format!("report {folders}")).ends_with(0, "").stdout.trim()));
+    assert!(pages.iter().all(|page| *page == pages[0]), "it is listed twice");
+}
