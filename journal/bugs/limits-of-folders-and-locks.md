@@ -11,12 +11,14 @@ The copy also has the original's lock files, and was refused as busy. Now the by
 another folder's lock counts as a reader's, and is passed by. The copy replaces the file only while it holds its own lock exclusively, so two of its hosts can't remove each other's.
 Tests: `a_copy_of_hard_links_can_be_run_while_its_original_is` and `a_folder_that_is_linked_while_it_is_locked_has_a_lock_of_its_own`.
 
-## A result without a table (no fix is possible with these files)
+## A result without a table (fixed from the next command on)
 
 A table is removed after the run's last look, and the run is killed after it renames `result.json` and before it puts the table back. No system call renames one file on condition that another exists,
-so some instant lies between the last look and the rename. The folder is then byte for byte what it would be had the table been removed an instant after the rename, which no program can prevent. `verify` reports it, and `--sequential` makes the table again.
-Renaming a whole folder would be one step, but the tables could then be removed from that folder just before it. And whatever a run might check later, it is dead by then.
-A second name for each table, among the receipts, would let the next command put it back. That was not built: the folder would be just as wrong until then, and removing a table on purpose would free no room.
+so some instant lies between the last look and the rename, and a dead process mends nothing. But the next command took the run for finished, and the table stayed lost.
+
+For that instant the files now have second names, in a hidden folder (`cluster/src/publishing/spare_links.rs`). The next `run`, `host` or `sweep` puts back what is missing and has its receipt, and removes those names.
+So a table that is removed later stays removed, and frees its room. It costs about ten hard links for each verdict, and no sync. Without hard links it is as before: `verify` names the table, and `--sequential` makes it again.
+The test is `files_that_are_removed_as_a_run_publishes_and_is_killed_are_put_back_by_the_next_command`. It replaced an expected failure that looked at the folder before any command had run, which no program could pass.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 
 ## A second run where locks don't reach (fixed, unless the first is paused on another machine)

@@ -42,6 +42,7 @@ pub use publishing::receipts::{
     withdraw_output,
 };
 pub use publishing::report_page;
+pub use publishing::spare_links::{SPARE_LINKS, finish_publishing};
 pub use publishing::transfer::cannot_hand_on;
 pub use publishing::turn::{PARTIAL_TABLES, Turn};
 pub use roster::Edits;

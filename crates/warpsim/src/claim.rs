@@ -13,8 +13,8 @@ use std::{fs, thread};
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{
-    Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, REPORT, Settings, build_hash, job_file,
-    note_claim, note_removal, note_unmarked_removal, prepare_receipts, saved_name,
+    Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, REPORT, Settings, build_hash, finish_publishing,
+    job_file, note_claim, note_removal, note_unmarked_removal, prepare_receipts, saved_name,
 };
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -253,6 +253,7 @@ impl Claim {
                 // Whoever shares an old lock has one of these. Without them the run begins afresh, though `job.json` is there.
                 directory::revoke_drafts(&self.out, if is_new { &[] } else { &[HOSTS, LAUNCHER] });
                 self.update_job_file()?;
+                finish_publishing(&self.out);
                 Ok(Some(lock))
             }
         }

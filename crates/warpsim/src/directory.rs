@@ -13,8 +13,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use warpsim_cluster::{
-    Error, FINAL_FILES, LOCK, PARTIAL_TABLES, RECEIPTS, REPORT, drafted_name, remove_working_files,
-    report_page, require_outputs, withdraw_output, write_atomically, write_once, write_output_after,
+    Error, FINAL_FILES, LOCK, PARTIAL_TABLES, RECEIPTS, REPORT, SPARE_LINKS, drafted_name,
+    remove_working_files, report_page, require_outputs, withdraw_output, write_atomically, write_once,
+    write_output_after,
 };
 use warpsim_store::{Lock, entries_of, held, is_absent, own};
 
@@ -55,7 +56,7 @@ fn is_output(name: &str) -> bool {
 }
 
 fn is_draft(name: &str) -> bool {
-    drafted_name(name).is_some_and(|name| is_output(name) || name == PARTIAL_TABLES)
+    drafted_name(name).is_some_and(|name| is_output(name) || [PARTIAL_TABLES, SPARE_LINKS].contains(&name))
 }
 
 /// The first of these names that is taken. An empty folder is in nobody's way.

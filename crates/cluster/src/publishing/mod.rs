@@ -13,5 +13,6 @@ pub(crate) mod publication_writer;
 pub(crate) mod receipts;
 pub mod report_page;
 pub(crate) mod results;
+pub(crate) mod spare_links;
 pub(crate) mod transfer;
 pub(crate) mod turn;

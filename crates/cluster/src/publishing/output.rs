@@ -13,6 +13,7 @@ use warpsim_store::{is_absent, own, unless_absent};
 use crate::publishing::drafts::{write_and_place, write_atomically, write_once};
 use crate::publishing::manifest::{self, TABLES};
 use crate::publishing::receipts::{self, JOB};
+use crate::publishing::spare_links::SpareLinks;
 use crate::run_folder::job_file;
 use crate::run_folder::removal::note_removal;
 use crate::{FINAL_FILES, LOCK};
@@ -39,6 +40,7 @@ pub(crate) fn write_output_by(
     rename: impl FnOnce(&Path, &Path) -> io::Result<()>,
 ) -> io::Result<()> {
     let place = |draft: &Path, file: &Path| {
+        let _spares = FINAL_FILES.contains(&name).then(|| SpareLinks::make(out, earlier));
         let open =
             |&name| Ok((name, unless_absent(own::open(&out.join(name)))?.ok_or_else(|| removed(name))?));
         let earlier = earlier.iter().map(open).collect::<io::Result<_>>()?;

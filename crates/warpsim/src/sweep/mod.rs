@@ -54,6 +54,7 @@ use remote::{Dealer, Limits};
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
+use warpsim_cluster::{Publication, finish_publishing};
 use warpsim_store::Lock;
 
 use crate::failure::{Failure, While};
@@ -234,6 +235,12 @@ impl Sweep<'_> {
     /// `left` runs were this process's to do, and are not over.
     fn conclude(self, left: usize) -> Result<(), Failure> {
         self.beginnings.remove_used();
+        let own = self.plan.points.iter().filter(|point| !point.is_of_another_release);
+        for run in
+            own.map(|point| self.plan.path(point)).filter(|run| Publication::look_in(run).unwrap_or(false))
+        {
+            finish_publishing(&run);
+        }
         let table = Table::publish(self.plan)?;
         self.progress.conclude(&table);
         let of = |count: usize| format!("{count} of the {} runs", table.rows.len());

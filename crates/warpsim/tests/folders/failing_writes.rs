@@ -348,3 +348,25 @@ fn a_user_may_edit_a_file_the_moment_that_the_result_is_there() {
         assert_eq!(desk.read("out/summary.txt"), "mine\n");
     }
 }
+
+#[test]
+fn files_that_are_removed_as_a_run_publishes_and_is_killed_are_put_back_by_the_next_command() {
+    let desk = desk();
+    desk.write("after-result", "exit 1");
+    for (command, run) in [("run design.toml", "out"), ("sweep design.toml --seeds 1", "out/runs/*")] {
+        let command = format!("{command} --workers 1 --out out");
+        for removed in ["tables/links.parquet", "tables summary.txt"] {
+            desk.shell("rm -rf out whole");
+            desk.write("before-result", &format!("cp -r {run} whole; cd {run}; rm -r {removed}"));
+            call_with_fault(&desk, &command, ("result", ""), 1).unwrap();
+            desk.call(&command).ends_with(0, "");
+            desk.shell(&format!(
+                "diff -r whole/tables {run}/tables; cmp whole/summary.txt {run}/summary.txt"
+            ));
+            // From now on a removal is meant, and frees the room.
+            desk.shell(&format!("[ $(stat -c %h {run}/tables/links.parquet) = 1 ]; rm -r {run}/tables"));
+            desk.call(&command).ends_with(0, "");
+            desk.shell(&format!("[ ! -e {run}/tables ]"));
+        }
+    }
+}
