@@ -11,3 +11,6 @@
 **Cost.** A run with a wrong password used to finish without commits, and is now refused. A server's own certificate of version 1 is still not taken.
 
 A server's certificate of X.509 version 1 can't hold the server's names, so it stays refused. The advice was to check `ETCDCTL_CACERT`, and now names the cause: `a_server_whose_certificate_is_of_version_1_is_refused_for_that`.
+
+**A server's own certificate in `ETCDCTL_CACERT`.** Nine kinds were tried with both programs. `etcdctl` took two that were refused here: one that signs itself with SHA-1, and one whose authority is not in the file.
+Who has signed a certificate, and how, no longer matters if that very certificate is trusted. Its dates and name still do: `a_servers_own_certificate_may_be_trusted_whoever_has_signed_it_if_its_name_and_dates_fit`.

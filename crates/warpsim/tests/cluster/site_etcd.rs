@@ -308,6 +308,33 @@ fn a_server_may_sign_its_own_certificate_and_a_user_may_have_one_of_version_1() 
     }
 }
 
+#[test]
+fn a_servers_own_certificate_may_be_trusted_whoever_has_signed_it_if_its_name_and_dates_fit() {
+    let (by_authority, by_sha1) = ("-CA authority.pem -CAkey authority.key", "-signkey server.key -sha1");
+    for (signature, is_for_its_address, days, expected) in [
+        (by_authority, true, 9, 0),
+        (by_sha1, true, 9, 0),
+        (by_authority, false, 9, 2),
+        (by_authority, true, -1, 2),
+    ] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let address = if is_for_its_address { site.wiring.address(0) } else { "127.0.0.1".into() };
+        let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes";
+        shell(&format!(
+            "cd {:?}
+             echo subjectAltName=IP:{address} >names
+             {new} -x509 -keyout authority.key -out authority.pem -subj /CN=authority
+             {new} -keyout server.key -subj /CN=etcd |
+               openssl x509 -req {signature} -set_serial 1 -days {days} -extfile names -out server.pem",
+            site.path("")
+        ));
+        let etcd = Etcd::start(&mut site, "https", "--cert-file server.pem --key-file server.key");
+        let status = status_with(&mut site, &[("ETCDCTL_CACERT", "server.pem")]);
+        etcd.stop();
+        assert_eq!(status, Some(expected), "{signature}, for {days} days");
+    }
+}
+
 /// The URL of a way to this etcd by which each answer comes so much later.
 fn delayed(etcd: &Etcd, delay: Duration) -> String {
     let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), etcd.1.replace("http://", ""));

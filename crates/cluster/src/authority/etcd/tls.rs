@@ -1,5 +1,5 @@
 //! TLS with the certificates that `etcdctl` takes. By itself, rustls would refuse two common kinds: a user's of X.509 version 1,
-//! and a server's that is its own authority.
+//! and a server's that is itself among the authorities.
 
 use std::sync::Arc;
 
@@ -71,6 +71,19 @@ impl Authorities {
     }
 }
 
+/// Who has signed a certificate, and how, does not matter if that very certificate is trusted.
+fn is_about_its_issuer(refusal: &CertificateError) -> bool {
+    match refusal {
+        CertificateError::UnknownIssuer | CertificateError::UnsupportedSignatureAlgorithmContext { .. } => {
+            true
+        }
+        CertificateError::Other(why) => {
+            matches!(why.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
+        }
+        _ => false,
+    }
+}
+
 impl ServerCertVerifier for Authorities {
     fn verify_server_cert(
         &self,
@@ -82,9 +95,8 @@ impl ServerCertVerifier for Authorities {
     ) -> Result<ServerCertVerified, Error> {
         match self.usual.verify_server_cert(own, chain, name, ocsp, now) {
             // Its dates have been checked by then, but not its name.
-            Err(Error::InvalidCertificate(CertificateError::Other(why)))
-                if matches!(why.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
-                    && self.certificates.contains(own) =>
+            Err(Error::InvalidCertificate(why))
+                if is_about_its_issuer(&why) && self.certificates.contains(own) =>
             {
                 verify_server_name(&own.try_into()?, name).map(|()| ServerCertVerified::assertion())
             }
