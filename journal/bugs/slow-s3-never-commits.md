@@ -11,4 +11,7 @@
 **Cost.** A large upload whose connection falls silent now costs a recovery, where the client used to try again by itself.
 
 **Second fix.** A file was sent in one request, which S3 limits to 5 GB. One of over 64 MiB now goes in parts: `a_file_that_is_too_large_for_one_request_is_sent_in_parts`, against a stand-in for S3.
-An upload that a crash or a deadline cuts short leaves its parts in the bucket.
+
+**Third fix.** An upload that a deadline or the end of an epoch cut short left its parts in the bucket. It is now aborted whenever it is dropped: `an_upload_that_is_given_up_has_its_parts_removed`.
+A process that dies or exits in an upload still leaves them (`an_upload_that_a_crash_has_cut_short_has_its_parts_removed_by_the_next`, an expected failure).
+S3's client has no call that lists uploads, and a listing would not show whether another start is still sending one. The bucket's own rule removes them.

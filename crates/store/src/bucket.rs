@@ -54,7 +54,7 @@ mod tests {
     use std::collections::BTreeMap;
     use std::io::{BufRead, BufReader, Read, Write, copy, sink};
     use std::net::TcpListener;
-    use std::sync::mpsc;
+    use std::sync::{Arc, Mutex, mpsc};
     use std::thread;
     use std::time::Duration;
 
@@ -99,6 +99,10 @@ mod tests {
         assert!(slow_bucket(false).put(&piece(100)).await.is_err());
     }
 
+    fn head_of(request: impl BufRead) -> String {
+        Vec::from_iter(request.lines().map_while(Result::ok).take_while(|line| !line.is_empty())).join(" ")
+    }
+
     /// A bucket that refuses a request of more than one part's size. It passes on each file that is completed.
     fn bucket_of_small_requests() -> (Store, mpsc::Receiver<Vec<u8>>) {
         let (listener, (completed, files)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
@@ -107,9 +111,7 @@ mod tests {
             let mut parts = BTreeMap::new();
             for client in listener.incoming().flatten() {
                 let mut request = BufReader::new(&client);
-                let lines =
-                    request.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
-                let head = Vec::from_iter(lines).join(" ");
+                let head = head_of(&mut request);
                 let number =
                     |label| head.split_once(label)?.1.split([' ', '&']).next()?.parse::<usize>().ok();
                 let mut body = vec![0; number("content-length: ").unwrap_or(0)];
@@ -136,5 +138,62 @@ mod tests {
         let (bucket, files) = bucket_of_small_requests();
         bucket.with_trailer("trailer".into()).part("run").put(&piece).await.unwrap();
         assert!(files.recv().unwrap() == [&piece.bytes()[..], b"trailer"].concat());
+    }
+
+    /// A bucket that begins uploads, and answers nothing else. It lists the method of each request.
+    fn stalling_bucket() -> (Store, Arc<Mutex<Vec<String>>>) {
+        let (listener, methods) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<_>>>::default());
+        let (builder, heard) = (client_of(&listener), methods.clone());
+        thread::spawn(move || {
+            let mut waiting = Vec::new();
+            for client in listener.incoming().flatten() {
+                let head = head_of(BufReader::new(&client));
+                heard.lock().unwrap().extend(head.split(' ').next().map(str::to_owned));
+                match head.starts_with("POST") {
+                    true => {
+                        _ = write!(&client, "HTTP/1.0 200 \r\n\r\n<Result><UploadId>1</UploadId></Result>")
+                    }
+                    false => waiting.push(client),
+                }
+            }
+        });
+        (open_with(builder, "path", "s3://bucket".into(), [SILENCE, LONGEST]).unwrap().part("run"), methods)
+    }
+
+    async fn await_request(method: &str, methods: &Mutex<Vec<String>>) {
+        while !methods.lock().unwrap().iter().any(|heard| heard == method) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Returns the upload of a large file, once the bucket has had a request with this method.
+    async fn upload_until(method: &str, (bucket, methods): &(Store, Arc<Mutex<Vec<String>>>)) -> impl Future {
+        let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
+        let piece = DataFile::of_rows(id, b"seven b".repeat(crate::multipart::PART / 6));
+        let mut upload = Box::pin(async move { bucket.put(&piece).await });
+        tokio::select! {
+            outcome = &mut upload => panic!("it has ended: {outcome:?}"),
+            () = await_request(method, methods) => upload,
+        }
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_is_given_up_has_its_parts_removed() {
+        let bucket = stalling_bucket();
+        drop(upload_until("PUT", &bucket).await);
+        let removal = await_request("DELETE", &bucket.1);
+        tokio::time::timeout(Duration::from_secs(240), removal).await.expect("the parts stay");
+    }
+
+    /// Expected to fail: only the process that has begun an upload knows its id.
+    #[tokio::test]
+    #[should_panic(expected = "the parts stay")]
+    async fn an_upload_that_a_crash_has_cut_short_has_its_parts_removed_by_the_next() {
+        let bucket = stalling_bucket();
+        std::mem::forget(upload_until("PUT", &bucket).await);
+        bucket.1.lock().unwrap().clear();
+        let _next = upload_until("POST", &bucket).await;
+        assert!(bucket.1.lock().unwrap().clone().contains(&"DELETE".into()), "the parts stay");
     }
 }
