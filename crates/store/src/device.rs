@@ -4,7 +4,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use procfs_core::process::MountInfo;
 use rustix::fs::{major, minor};
+
+use crate::mount_table;
 
 /// Where Linux has the name of a disk, for NVMe, SCSI, virtio, MMC and an image.
 const SERIALS: [&str; 5] = ["wwid", "device/wwid", "serial", "device/serial", "loop/backing_file"];
@@ -17,18 +20,17 @@ pub fn disks_under(folder: &Path) -> Option<String> {
     };
     // Btrfs gives its files a device of its own making.
     let mounted = || {
-        let (mounts, folder) = (fs::read("/proc/self/mounts").ok()?, folder.canonicalize().ok()?);
-        let source = fs::metadata(source_of(&folder, &String::from_utf8_lossy(&mounts))?).ok()?;
+        let source = fs::metadata(source_of(&folder.canonicalize().ok()?, &mount_table::read())?).ok()?;
         in_sysfs(source.rdev())
     };
     identify(&in_sysfs(fs::metadata(folder).ok()?.dev()).or_else(mounted)?, "/sys/class/net".as_ref())
 }
 
 /// The device file of the innermost mount that has the folder.
-fn source_of<'m>(folder: &Path, mounts: &'m str) -> Option<&'m str> {
-    let mounts = mounts.lines().filter_map(|line| line.split(' ').next().zip(line.split(' ').nth(1)));
-    let around = mounts.filter(|(_, place)| folder.starts_with(place.replace("\\040", " ")));
-    around.max_by_key(|(_, place)| place.len()).map(|(source, _)| source).filter(|it| it.starts_with("/dev/"))
+fn source_of<'m>(folder: &Path, mounts: &'m [MountInfo]) -> Option<&'m str> {
+    let around = mounts.iter().filter(|mount| folder.starts_with(&mount.mount_point));
+    let innermost = around.max_by_key(|mount| mount.mount_point.as_os_str().len())?;
+    innermost.mount_source.as_deref().filter(|source| source.starts_with("/dev/"))
 }
 
 /// A disk that has no serial number is most likely a virtual machine's, and a clone of that gets other addresses for its `network` cards.
@@ -78,7 +80,11 @@ mod tests {
 
     #[test]
     fn a_folders_device_is_that_of_its_innermost_mount() {
-        let mounts = "/dev/sda1 / ext4 rw\n/dev/sdb /my\\040runs btrfs rw\nserver:/a /net nfs rw";
+        let mounts = &mount_table::parse(
+            "30 1 8:1 / / rw - ext4 /dev/sda1 rw\n\
+             31 30 0:51 / /my\\040runs rw - btrfs /dev/sdb rw\n\
+             32 30 0:52 / /net rw - nfs server:/a rw",
+        );
         let found = ["/home", "/my runs/out", "/net/out"].map(|folder| source_of(folder.as_ref(), mounts));
         assert_eq!(found, [Some("/dev/sda1"), Some("/dev/sdb"), None]);
     }

@@ -18,6 +18,9 @@ const WRONG_SETTINGS: [(&str, &str); 8] = [
     ("HTTP error: builder error", "AWS_ENDPOINT_URL and AWS_ALLOW_HTTP"),
 ];
 
+/// How [`Error::Full`] begins.
+pub const DISK_IS_FULL: &str = "the disk is full";
+
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a store could not do.
@@ -34,7 +37,7 @@ pub enum Error {
     Unreadable(String, Cause),
     /// There is no room.
     #[error(
-        "the disk is full, so {0} could not be written; what was committed is safe: make room, and run again"
+        "{DISK_IS_FULL}, so {0} could not be written; what was committed is safe: make room, and run again"
     )]
     Full(String),
     /// This process or its machine can open no more files.

@@ -26,6 +26,7 @@ mod folder;
 pub mod held;
 mod lock;
 mod mount_point;
+mod mount_table;
 mod multipart;
 mod name;
 pub mod own;
@@ -35,7 +36,7 @@ mod store;
 
 pub use checksum::Damaged;
 pub use device::disks_under;
-pub use error::Error;
+pub use error::{DISK_IS_FULL, Error};
 pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};
 pub use lock::Lock;
