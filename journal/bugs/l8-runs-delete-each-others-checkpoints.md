@@ -19,3 +19,5 @@ leader's disk does not know their epoch, and so does the one that a what-if star
 **Checked independently.** Runs that take over each other's checkpoints in turn, and moved and lost folders, held. But a what-if and
 `explain` read any user's part of a store, which could be forged. They now read only their user's and the run's owner's:
 `a_what_if_starts_from_no_part_of_a_store_but_its_users_and_its_parents_users`.
+
+**The three that stay** were looked at again, and left. Once the disk is lost, the store is file for file what it would be if a run of the same name had stopped on another machine, and were yet to resume from them. Any rule that removes the one removes the other.

@@ -41,3 +41,11 @@ Tests, in `thread_limit.rs`: `nor_does_one_that_begins_just_after_a_lone_run_has
 **Cost.** A run keeps the threads that it has while it waits, as it does when it waits for workers. That made [runs wait for each other](runs-wait-for-each-others-places.md), so now it keeps them for seconds only.
 
 **Since removed:** all waiting at this limit, and its tests. It was out of proportion to a rare fault that costs only time. A run now gives the advice, fails, and resumes when it is started again.
+
+**Fourth fix.** A run on one machine starts itself again (`warpsim/src/retry.rs`). Nothing waits where a thread is refused, and nothing counts places. The run fails as before, and then replaces its process with the same command,
+pauses for 1 to 8 s at random, and resumes. It gives up 30 s after the first refusal since its last commit, so no wait is endless. It does not try again if an input is a pipe, or if the scenario has been edited.
+Three runs of four workers were started together under limits of 20, 25 and 30. All finished within 5 s, where under 25 two had failed.
+
+Tests: `a_passing_shortage_of_threads_does_not_end_a_run_on_one_machine` and `a_signal_stops_a_run_that_waits_for_threads`.
+
+**Cost.** Under a limit that is too low, a run takes 30 s longer to fail, and so does each run of a sweep. The folder is not locked during the pause, and `run.json` has the times of the last try. A sweep's own process does not try again.

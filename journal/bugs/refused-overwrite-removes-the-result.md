@@ -20,3 +20,6 @@ A store with a commit past `--until` still refused only afterwards, so the trial
 since one host could otherwise remove its copy while most refused. At first a majority passed the trial, which could leave too few hosts to commit. Now any refusal fails it, and a machine that hangs costs 40 s. Test: `overwriting::overwriting_removes_nothing_if_a_host_refuses_its_own_disk`, in the cluster suite.
 What shows only once hosts run still came after the removal: a full disk, an etcd that may only be read, closed ports, two names for one machine, or this very scenario's earlier run past `--until`.
 That is why the old run is [now set aside](failed-overwrite-has-removed-the-old-run.md).
+
+**With `--sequential`** there was still no trial, though such a run now uses `--store` and `--etcd`. An independent test of the operator's tools so lost a result to a command with a store that could not be written.
+Only `--check-handlers`, which uses neither, is now let off. `overwriting_removes_nothing_for_a_run_that_cannot_begin` has the case.

@@ -24,8 +24,8 @@ pub use failures::memory::{
 };
 pub use failures::process_failure::{ProcessFailure, explain_limit};
 pub use failures::process_limit::{
-    OUT_OF_THREADS_STATUS, PROCESS_ADVICE, catch_failed_threads, explain_refusal, note_launched, start_rayon,
-    start_rayon_on_this_thread, start_thread,
+    OUT_OF_THREADS_STATUS, PROCESS_ADVICE, catch_failed_threads, explain_refusal, note_launched,
+    on_out_of_threads, start_rayon, start_rayon_on_this_thread, start_thread,
 };
 pub use failures::sequential_watchdog::{stop_watching, watch_this_thread};
 pub use failures::watchdog::{Watchdog, WatchdogLimits};

@@ -2,9 +2,11 @@
 
 use std::fmt::{self, Display};
 
+use rustix::io::Errno;
 use warpsim_cluster::Error;
 use warpsim_engine::Diagnostic;
-use warpsim_runtime::explain_limit;
+use warpsim_runtime::{PROCESS_ADVICE, explain_limit};
+use warpsim_store::DISK_IS_FULL;
 
 /// How much of an LP's state the terminal shows. The file has all of it.
 const STATE_SHOWN: usize = 1500;
@@ -27,7 +29,27 @@ pub(crate) enum Failure {
     Other(miette::Report),
 }
 
+/// What a machine has run out of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Shortage {
+    DiskSpace,
+    Processes,
+}
+
 impl Failure {
+    /// The shortage that has caused it, if any. Hosts report their failures as text, so each cause is known by the text that its
+    /// source gives it.
+    pub fn shortage(&self) -> Option<Shortage> {
+        let causes = [
+            (DISK_IS_FULL.into(), Shortage::DiskSpace),
+            (Errno::NOSPC.to_string(), Shortage::DiskSpace),
+            (Errno::DQUOT.to_string(), Shortage::DiskSpace),
+            (PROCESS_ADVICE.into(), Shortage::Processes),
+        ];
+        let text = self.to_string();
+        causes.into_iter().find(|(cause, _)| text.contains::<&String>(cause)).map(|(_, shortage)| shortage)
+    }
+
     /// The failure of a run that has halted with this diagnostic.
     pub fn halted(diagnostic: Diagnostic) -> Self {
         if diagnostic.is_limit() {

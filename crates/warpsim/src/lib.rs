@@ -30,6 +30,7 @@ mod publish;
 mod received_pieces;
 mod records;
 mod report;
+mod retry;
 mod run;
 mod run_names;
 mod scenario;

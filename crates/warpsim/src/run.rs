@@ -1,5 +1,6 @@
 //! `warpsim run`: it readies the folder, and picks the way to run.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,7 +13,7 @@ use warpsim_runtime::Job;
 use crate::arguments::{self, HostsFlag};
 use crate::claim::{self, Claim};
 use crate::display::{self, Display, warn_if_disk_is_slow};
-use crate::failure::{Failure, While};
+use crate::failure::{Failure, Shortage, While};
 use crate::launch::{self, Fleet};
 use crate::overwrite::Successor;
 use crate::overwrite_order::Overwrite;
@@ -20,12 +21,15 @@ use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, overwrite, records, sequential, set_aside, tiny_run, upgrade};
+use crate::{directory, host, overwrite, records, retry, sequential, set_aside, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run catches them only once it has work to save.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
-    let outcome = run_in_folder(arguments, models, signals.clone());
+    let outcome = retry::pause(&signals).and_then(|()| run_in_folder(arguments, models, signals.clone()));
+    if outcome.as_ref().is_err_and(|why| why.shortage() == Some(Shortage::Processes)) {
+        retry::start_again();
+    }
     if let Err(Failure::Other(_)) = outcome {
         // A run that fails as it stops has been pre-empted all the same.
         signals.answer(&Display::new(arguments.common.json, Default::default()), None);
@@ -47,7 +51,7 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
             fleet.file = file.is_file().then(|| file.clone());
             Some(fleet)
         }
-        None => match Allocation::find()? {
+        None => match Allocation::find(arguments.requeue)? {
             Some(Allocation::Here(cores)) => return Ok((None, vec![cores])),
             Some(Allocation::Nodes(nodes)) => {
                 let cores = nodes.iter().map(|node| node.cores).collect();
@@ -59,25 +63,26 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
     Ok((fleet, Vec::new()))
 }
 
-/// Tries all that the run needs outside its folder, so that one that can't begin is refused at once.
+/// Tries all that the run needs outside its folder, so that one that can't begin is refused at once. Returns whether no
+/// other machine can have worked on it before.
 fn try_out(
     arguments: &arguments::Run,
     scenario: &Scenario,
     fleet: Option<&Fleet>,
     signals: &StopSignals,
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     let out = arguments.common.out();
     let full_path = out.canonicalize().while_("finding --out")?;
     if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
         return Err(directory::occupied(&out, "the run that --from starts from"));
     }
-    if arguments.is_sequential() {
-        return Ok(());
+    if arguments.check_handlers {
+        return Ok(true);
     }
     let settings = arguments.common.settings(scenario, &full_path.to_string_lossy())?;
     match fleet.filter(|fleet| !fleet.is_local()) {
         Some(fleet) => fleet.try_logins(settings, signals),
-        None => Ok(records::runtime()?.block_on(settings.try_services())?),
+        None => Ok(records::runtime()?.block_on(settings.try_services()).map(|()| true)?),
     }
 }
 
@@ -100,6 +105,9 @@ fn run_in_folder(
     };
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
+    if fleet.as_ref().is_none_or(Fleet::is_local) {
+        retry::allow(arguments, &scenario.job, &signals)?;
+    }
     let is_tiny = fleet.is_none() && tiny_run::is_tiny(arguments, &*scenario.simulation);
     if is_tiny {
         // As for a sequential run. No other thread has allocated yet.
@@ -114,12 +122,15 @@ fn run_in_folder(
     let machines = fleet.clone().filter(|fleet| !fleet.is_local());
     let heard = signals.clone();
     let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
-    let (parent, order) = start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
+    let Room { parent, order, is_new_elsewhere } =
+        start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
     let order_id = order.id;
     let outcome = start.run(parent, order, &successor);
     successor.settle();
-    // An earlier command may have announced them, and those that a signal has saved are to be resumed from.
-    let keeps_checkpoints = !is_new || (heard.strongest().is_some() && !heard.is_urgent());
+    // An earlier command may have announced them, or ones that they have since replaced on other disks. Those
+    // that a signal has saved are to be resumed from.
+    let keeps_checkpoints =
+        !(is_new && is_new_elsewhere) || (heard.strongest().is_some() && !heard.is_urgent());
     if arguments.overwrite
         && let Err(why) = &outcome
         && !successor.has_begun()
@@ -135,11 +146,7 @@ fn run_in_folder(
 
 /// Returns whether the folder could be left as it was.
 fn give_up(out: &Path, job: &Job, why: &Failure, keeps_checkpoints: bool) -> bool {
-    // It may have come as text from a host.
-    if ["the disk is full", "No space left", "quota exceeded"]
-        .iter()
-        .any(|words| why.to_string().contains(words))
-    {
+    if why.shortage() == Some(Shortage::DiskSpace) {
         display::warn(&format!(
             "--overwrite keeps the old run until the new one has begun, so the disk needs room for both. \
              To give the old one up first, remove `hosts` and `tables` from {}.",
@@ -165,6 +172,14 @@ struct Start<'a> {
     signals: StopSignals,
 }
 
+/// What a command has found as it made room for its run.
+struct Room<'a> {
+    parent: Option<Parent<'a>>,
+    order: Overwrite,
+    /// Whether all other machines are known to have nothing of the run.
+    is_new_elsewhere: bool,
+}
+
 impl<'a> Start<'a> {
     /// Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     fn is_exclusive(&self) -> bool {
@@ -172,7 +187,7 @@ impl<'a> Start<'a> {
     }
 
     /// Opens the run to start from, and sets aside the one to replace.
-    fn make_room(&self) -> Result<(Option<Parent<'a>>, Overwrite), Failure> {
+    fn make_room(&self) -> Result<Room<'a>, Failure> {
         let Self { arguments, scenario, fleet, .. } = self;
         let (common, out, exclusive) = (&arguments.common, arguments.common.out(), self.is_exclusive());
         let starting = warn_if_disk_is_slow(&out);
@@ -188,8 +203,12 @@ impl<'a> Start<'a> {
             ));
         }
         drop(starting);
+        let is_new_elsewhere = Cell::new(false);
         let overwrite = arguments.overwrite.then(|| {
-            let trial = || try_out(arguments, scenario, fleet.as_ref(), &self.signals);
+            let trial = || {
+                try_out(arguments, scenario, fleet.as_ref(), &self.signals)
+                    .map(|is_new| is_new_elsewhere.set(is_new))
+            };
             let replaced = overwrite::replace_other_run(&out, &scenario.job, None, trial)?;
             // The hosts may have a run to remove, though this folder has none.
             if replaced.is_none() && !exclusive && !claim::has_job(&out, &scenario.job) {
@@ -197,7 +216,8 @@ impl<'a> Start<'a> {
             }
             Ok::<_, Failure>(Overwrite::new(replaced))
         });
-        Ok((parent, overwrite.transpose()?.unwrap_or_default()))
+        let order = overwrite.transpose()?.unwrap_or_default();
+        Ok(Room { parent, order, is_new_elsewhere: is_new_elsewhere.get() })
     }
 
     fn run(

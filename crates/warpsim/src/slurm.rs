@@ -6,17 +6,25 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use warpsim_model::Bytes;
+use warpsim_recovery::HostId;
 use warpsim_transport::host_ranges::{self, MOST_HOSTS};
 
 use crate::display;
 use crate::failure::{Failure, While};
 
 const NODE_LIST: &str = "SLURM_JOB_NODELIST";
+/// Tells a host the node of the job's script, if the job is to be requeued once that is lost.
+const SCRIPT_NODE: &str = "WARPSIM_SCRIPT_NODE";
+/// How often the first two hosts ask whether it is, while their launcher is silent. Later hosts ask ever less often.
+const ASK_EVERY: Duration = Duration::from_secs(10);
 /// Step numbers from here on name the batch script, `salloc`'s shell and the like.
 const SPECIAL_STEPS: usize = 0xffff_fff0;
 /// Defaults for `srun` that would garble a host's lines, echo its configuration, narrow it to one task's cores, or
-/// contradict its flags.
-const UNWANTED_VARIABLES: [&str; 24] = [
+/// contradict its flags. Those for memory may be inherited from the job that has submitted this one. Without them a step has all
+/// of its job's.
+const UNWANTED_VARIABLES: [&str; 26] = [
+    "SLURM_MEM_PER_NODE",
+    "SLURM_MEM_PER_CPU",
     "SLURM_GPUS",
     "SLURM_GPUS_PER_NODE",
     "SLURM_GPUS_PER_SOCKET",
@@ -67,15 +75,17 @@ pub(crate) struct Node {
     pub cores: usize,
     /// The leaf switch that Slurm's topology puts it under.
     pub rack: Option<String>,
+    /// Whether its host [stands in](watch_script_node) for the job's script.
+    pub may_requeue: bool,
 }
 
 impl Allocation {
     /// What this process may use, if it is in a job.
-    pub fn find() -> Result<Option<Self>, Failure> {
+    pub fn find(may_requeue: bool) -> Result<Option<Self>, Failure> {
         let Some(list) = env::var(NODE_LIST).ok().filter(|_| is_in_job()) else { return Ok(None) };
         // Whoever says `srun warpsim run` has chosen its place, and may have other plans for the rest.
-        let is_placed = step_number("SLURM_STEP_ID").is_some_and(|step| step < SPECIAL_STEPS)
-            && env::var_os("SLURM_PTY_PORT").is_none();
+        let is_placed =
+            step_number("SLURM_STEP_ID").is_some_and(|step| step < SPECIAL_STEPS) && !is_interactive();
         if let Some(cores) = cores_here().filter(|_| is_placed || number("SLURM_JOB_NUM_NODES") == Some(1)) {
             return Ok(Some(Self::Here(cores)));
         }
@@ -98,6 +108,7 @@ impl Allocation {
             address: addresses.get(name).unwrap_or(&name).to_string(),
             cores,
             rack: racks.get(name).cloned(),
+            may_requeue,
         };
         Ok(Some(Self::Nodes(names.lines().zip(cores).map(node).collect())))
     }
@@ -130,10 +141,9 @@ impl Node {
             "--job-name=warpsim",
         ]);
         UNWANTED_VARIABLES.iter().for_each(|variable| _ = srun.env_remove(variable));
-        // `srun` refuses the two together, and a job inherits that of any job which has submitted it.
-        if env::var_os("SLURM_MEM_PER_NODE").is_some() {
-            srun.env_remove("SLURM_MEM_PER_CPU");
-        }
+        srun.envs(
+            env::var_os("SLURMD_NODENAME").filter(|_| self.may_requeue).map(|node| (SCRIPT_NODE, node)),
+        );
         srun
     }
 }
@@ -156,16 +166,26 @@ fn step_number(variable: &str) -> Option<usize> {
         .filter(|_| daemon().is_none_or(|(job, is_numbered)| is_numbered && job == number("SLURM_JOB_ID")))
 }
 
+/// Whether this process's step is a session of `srun --pty`. The steps of a job that was submitted from one inherit its variable, but
+/// have no terminal.
+fn is_interactive() -> bool {
+    let terminal = || {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", number("SLURM_TASK_PID")?)).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(4)?.parse::<i32>().ok()
+    };
+    env::var_os("SLURM_PTY_PORT").is_some() && terminal() != Some(0)
+}
+
 /// The job's cores on this machine. `salloc` may leave its user on a machine where it has none.
 pub(crate) fn cores_here() -> Option<usize> {
     env::var_os("SLURMD_NODENAME").and(number("SLURM_CPUS_ON_NODE"))
 }
 
-/// The job's memory on this machine, if it is limited.
+/// The job's memory on this machine, if it is limited. Of two limits one is inherited, and only the lower is sure to fit.
 pub(crate) fn memory_here() -> Option<Bytes> {
-    let mebibytes =
-        number("SLURM_MEM_PER_NODE").or_else(|| Some(number("SLURM_MEM_PER_CPU")? * cores_here()?));
-    mebibytes.filter(|&mebibytes| mebibytes > 0).map(|mebibytes| Bytes((mebibytes as u64) << 20))
+    let by_cores = number("SLURM_MEM_PER_CPU").zip(cores_here()).map(|(each, cores)| each * cores);
+    let limits = [number("SLURM_MEM_PER_NODE"), by_cores].into_iter().flatten();
+    limits.filter(|&mebibytes| mebibytes > 0).min().map(|mebibytes| Bytes((mebibytes as u64) << 20))
 }
 
 /// How many processes Slurm starts with this one's command, as a job array or as a step's tasks.
@@ -175,15 +195,44 @@ pub(crate) fn count_tasks() -> usize {
 
 /// Puts the job back in the queue.
 pub(crate) fn requeue() {
-    // One task of an array has the whole array's number for its own.
-    let task =
-        env::var("SLURM_ARRAY_JOB_ID").and_then(|array| Ok(array + "_" + &env::var("SLURM_ARRAY_TASK_ID")?));
-    if let Ok(job) = task.or_else(|_| env::var("SLURM_JOB_ID")) {
-        display::warn(&format!("requeueing job {job}"));
-        if let Err(why) = scontrol(&["requeue", &job]) {
-            display::warn(&why);
-        }
+    let Ok(mut job) = env::var("SLURM_JOB_ID") else { return };
+    // One task of an array has the whole array's number for its own. In any other job, these variables may be inherited.
+    if env::var("SLURM_ARRAY_JOB_ID").is_ok_and(|array| array == job)
+        && let Ok(task) = env::var("SLURM_ARRAY_TASK_ID")
+    {
+        job = format!("{job}_{task}");
     }
+    display::warn(&format!("requeueing job {job}"));
+    if let Err(why) = scontrol(&["requeue", &job]) {
+        display::warn(&why);
+    }
+}
+
+/// Has a host requeue its job if that loses the node of its script. With `--no-kill` Slurm would only shrink it, and leave it
+/// without a launcher until its time is up.
+pub(crate) fn watch_script_node(me: HostId, is_launcher_silent: impl Fn() -> bool + Send + 'static) {
+    let (Ok(node), Ok(job)) = (env::var(SCRIPT_NODE), env::var("SLURM_JOB_ID")) else { return };
+    let restarts = number("SLURM_RESTART_COUNT").unwrap_or(0).to_string();
+    let is_lost = move || {
+        scontrol(&["--oneliner", "show", "job", &job])
+            .is_ok_and(|jobs| jobs.lines().any(|line| runs_without(line, (&job, &restarts), &node)))
+    };
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(ASK_EVERY * me.0.max(1));
+            if is_launcher_silent() && is_lost() {
+                requeue();
+            }
+        }
+    });
+}
+
+/// Whether a line of `scontrol show job` says that this very start of the job goes on without the node.
+fn runs_without(line: &str, (job, restarts): (&str, &str), node: &str) -> bool {
+    let nodes = field(line, "NodeList=").and_then(|list| host_ranges::expand(list, MOST_HOSTS).ok());
+    ["JobId=", "Restarts=", "JobState="].map(|label| field(line, label))
+        == [job, restarts, "RUNNING"].map(Some)
+        && nodes.is_some_and(|nodes| nodes.iter().all(|name| name != node))
 }
 
 /// The rack of each node, which is taken to be its leaf switch or its block. There are none if the site has
@@ -257,6 +306,10 @@ fn expand(counts: &str) -> Option<Vec<usize>> {
 mod tests {
     use super::*;
 
+    fn srun() -> Command {
+        Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None, may_requeue: false }.srun()
+    }
+
     #[test]
     fn leaf_switches_and_blocks_are_racks() {
         let racks = racks(
@@ -282,20 +335,40 @@ mod tests {
 
     #[test]
     fn a_step_asks_for_none_of_the_jobs_gpus() {
-        let srun = Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None }.srun();
+        let srun = srun();
         assert!(srun.get_args().any(|flag| flag == "--gres=none"));
         assert!(srun.get_envs().any(|setting| setting == ("SLURM_GPUS_PER_NODE".as_ref(), None)));
     }
 
     #[test]
+    fn a_step_asks_for_no_memory_that_its_job_may_have_inherited() {
+        let srun = srun();
+        for variable in ["SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU"] {
+            assert!(srun.get_envs().any(|setting| setting == (variable.as_ref(), None)), "{variable}");
+        }
+    }
+
+    #[test]
     fn variables_that_contradict_the_flags_of_srun_are_kept_from_it() {
-        let srun = Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None }.srun();
+        let srun = srun();
         let per_gpu = ["SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"];
         let streams = ["SRUN_INPUT", "SRUN_OUTPUT", "SRUN_ERROR"];
         for variable in
             ["SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_DEBUG"].iter().chain(&per_gpu).chain(&streams)
         {
             assert!(srun.get_envs().any(|setting| setting == (variable.as_ref(), None)), "{variable}");
+        }
+    }
+
+    #[test]
+    fn only_the_start_of_a_job_that_runs_without_its_scripts_node_is_requeued() {
+        let line = "JobId=7 JobState=RUNNING Restarts=1 ReqNodeList=n[01-03] NodeList=n[02-03] BatchHost=n01";
+        let is_requeued = |line: &str| runs_without(line, ("7", "1"), "n01");
+        assert!(is_requeued(line));
+        for (old, new) in
+            [("Id=7", "Id=8"), ("RUNNING", "CANCELLED"), ("Restarts=1", "Restarts=2"), ("[02", "[01")]
+        {
+            assert!(!is_requeued(&line.replace(old, new)), "{new}");
         }
     }
 

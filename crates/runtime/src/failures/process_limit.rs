@@ -1,10 +1,10 @@
 //! The limit on processes, which counts threads too.
 //!
-//! A run that can't have a thread or a process says so and fails. The same command then resumes it.
+//! A run that can't have a thread or a process does not wait where it is refused. It fails, and the same command resumes it.
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Once, mpsc};
+use std::sync::{Once, OnceLock, mpsc};
 use std::{panic, thread};
 
 use rustix::process::{Resource, getrlimit};
@@ -27,6 +27,13 @@ static IS_LAUNCHED: AtomicBool = AtomicBool::new(false);
 /// Takes note that this process is a host which a launcher starts again, and tells by its exit status why it has ended.
 pub fn note_launched() {
     IS_LAUNCHED.store(true, Relaxed);
+}
+
+static LAST_RESORT: OnceLock<fn()> = OnceLock::new();
+
+/// Has a function called before the process is ended for want of a thread. It need not return.
+pub fn on_out_of_threads(last_resort: fn()) {
+    _ = LAST_RESORT.set(last_resort);
 }
 
 /// Ends the process with advice if a library panics because it can't start a thread. Where there is no room for the
@@ -70,6 +77,7 @@ impl Shortage {
 
 /// Ends a process that can't do without a thread that it could not start.
 fn exit_out_of_threads() -> ! {
+    LAST_RESORT.get().into_iter().for_each(|call| call());
     _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
     signal_hook::low_level::exit(if IS_LAUNCHED.load(Relaxed) { OUT_OF_THREADS_STATUS.into() } else { 1 })
 }

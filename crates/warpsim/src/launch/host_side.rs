@@ -36,6 +36,7 @@ use crate::overwrite::Successor;
 use crate::partial::{Contribution, Part};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
+use crate::slurm::watch_script_node;
 
 /// How many hosts send the launcher each part of a partial result that is in a shared store.
 const SENDERS: u32 = 3;
@@ -186,6 +187,8 @@ fn serve(
             folder_lock: folder.folder_lock(),
         };
         handler.starts().note_heard(login, Instant::now());
+        let starts = handler.starts.clone();
+        watch_script_node(me, move || starts.lock().is_ok_and(|it| it.are_all_silent(Instant::now())));
         if let Some(Ok(callers)) = callers {
             let handler = handler.clone();
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));

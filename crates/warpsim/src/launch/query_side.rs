@@ -44,7 +44,8 @@ fn say(answer: &impl serde::Serialize) {
     display::print(encode(answer).trim_end());
 }
 
-fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result<(), Failure> {
+/// Returns whether the job is new to this machine.
+fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result<bool, Failure> {
     // The launcher has judged its own folder, and holds its locks.
     if launchers_folder.is_none() || launchers_folder != FolderMark::of(&settings.out) {
         overwrite::Successor::enter(&settings.out, &settings.job)?;
@@ -55,7 +56,8 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
         let open = std::fs::File::open(file);
         open.map_err(|error| Error::of_path(format_args!("can't read {}", file.display()), &error))?;
     }
-    Ok(records::runtime()?.block_on(settings.try_services())?)
+    records::runtime()?.block_on(settings.try_services())?;
+    Ok(!overwrite::has_run_of(&settings.out, &settings.job))
 }
 
 /// Stops the run's hosts, and opens their checkpoints. A machine that another run has taken over is left alone.

@@ -37,6 +37,10 @@ impl Starts {
         self.heard.iter_mut().filter(|(start, _)| *start == login.start).for_each(|(_, heard)| *heard = None);
     }
 
+    pub fn are_all_silent(&self, now: Instant) -> bool {
+        self.heard.iter().all(|(_, heard)| heard.is_none_or(|heard| now >= heard + timeouts::LOGIN))
+    }
+
     pub fn is_succeeded(&self, login: Login, now: Instant) -> bool {
         let mut later = self.heard.iter().skip_while(|(start, _)| *start != login.start).skip(1);
         later.any(|(_, heard)| heard.is_some_and(|heard| now < heard + timeouts::LOGIN))

@@ -21,12 +21,13 @@ const GIVING_UP: Duration = Duration::from_secs(15);
 const GIVING_UP_URGENTLY: Duration = Duration::from_secs(4);
 
 impl Fleet {
-    /// Fails if any host would refuse the run, or if most can't be started.
-    pub fn try_logins(&self, settings: Settings, signals: &StopSignals) -> Result<(), Failure> {
+    /// Fails if any host would refuse the run, or if most can't be started. Returns whether every machine has said that it
+    /// has nothing of this run.
+    pub fn try_logins(&self, settings: Settings, signals: &StopSignals) -> Result<bool, Failure> {
         let (mark, all) = (FolderMark::of(&settings.out), self.count_hosts());
         let mut logins = self.ask_all(&Query::Trial(Box::new(settings), mark));
         let (mut are_fit, mut why, began) = (BTreeMap::new(), "no answer came".to_owned(), Instant::now());
-        let mut are_most_fit = false;
+        let (mut are_most_fit, mut new_to_it) = (false, 0);
         let _slow =
             say_if_slow("all hosts to say whether they can start".into(), |text| display::warn(&text));
         while are_fit.len() < all && began.elapsed() < if are_most_fit { LISTENING } else { LOGIN_TIMEOUT } {
@@ -36,7 +37,10 @@ impl Fleet {
             if let Some((host, answer)) = logins.poll().filter(|(host, _)| !are_fit.contains_key(host)) {
                 are_fit.insert(host, answer.is_ok());
                 match answer {
-                    Ok(Ok(())) => are_most_fit = 2 * are_fit.values().filter(|&&is_fit| is_fit).count() > all,
+                    Ok(Ok::<bool, _>(is_new)) => {
+                        new_to_it += usize::from(is_new);
+                        are_most_fit = 2 * are_fit.values().filter(|&&is_fit| is_fit).count() > all;
+                    }
                     Ok(Err(error)) => return Err(refusal(host, error)),
                     Err(failure) => why = failure,
                 }
@@ -44,7 +48,7 @@ impl Fleet {
         }
         let help = "check --launch and the hosts file. Nothing has been removed";
         let failure = || Failure::BadInput(miette!(help = help, "most hosts can't be started: {why}"));
-        are_most_fit.then_some(()).ok_or_else(failure)
+        are_most_fit.then_some(new_to_it == all).ok_or_else(failure)
     }
 
     /// Has each machine put its former run back. One that does not answer does so when that run's host next starts there.

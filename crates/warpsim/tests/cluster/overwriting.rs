@@ -2,8 +2,11 @@
 
 use std::fs;
 
-use crate::launcher::launch_on_own_disks;
-use crate::site::{Site, has_root};
+use rustix::process::Signal;
+
+use crate::files::records_in;
+use crate::launcher::{launch, launch_on_own_disks, own_disk};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -80,4 +83,41 @@ fn hosts_remove_the_old_run_once_their_launcher_has_announced_a_commit() {
     site.wait_until("it is removed", |_| {
         disks.iter().all(|it| !it.join("warpsim-replaced").exists()).then_some(())
     });
+}
+
+#[test]
+fn a_failed_launch_gives_up_no_checkpoint_of_a_run_that_had_begun_on_another_machine() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let disks = [0, 1, 2].map(|host| site.path(&format!("disk-of-{}", site.wiring.address(host))));
+    let prelude = format!("[ -e {:?}$machine ] && exit 255; {}", site.path("down-"), own_disk(&site));
+    let stop_early = |site: &mut Site, flags: &str| {
+        site.flags = format!("--until 10us {flags}");
+        launch(site, "3", &prelude);
+        assert_eq!(site.await_exit(0), Some(0));
+        site.assert_no_process_is_left();
+        fs::remove_dir_all(site.disk(0)).unwrap();
+    };
+    stop_early(&mut site, "--set seed=99");
+    fs::rename(&disks[1], site.path("other")).unwrap();
+    stop_early(&mut site, "--overwrite");
+    fs::remove_dir_all(&disks[1]).unwrap();
+    fs::rename(site.path("other"), &disks[1]).unwrap();
+
+    // Two machines take checkpoints, but announce none.
+    fs::write(site.path(&format!("down-{}", site.wiring.address(2))), "").unwrap();
+    site.flags = "--overwrite".into();
+    site.skip_lines();
+    launch(&mut site, "3", &prelude);
+    site.await_line("started", |_| true);
+    let has_records =
+        || disks[1].join("warpsim-replaced/1").exists() && !records_in(&disks[1].join("hosts")).is_empty();
+    site.wait_until("a checkpoint is recorded", |_| has_records().then_some(()));
+    signal(&site.pid(0), Signal::INT);
+    site.wait_until("it is stopping", |site| site.stderr().contains("Ctrl-C again").then_some(()));
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    assert!(has_records(), "its checkpoints have been given up");
 }

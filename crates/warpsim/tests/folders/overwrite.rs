@@ -135,6 +135,7 @@ fn overwriting_removes_nothing_for_a_run_that_cannot_begin() {
     let before = desk.files("out");
     for flags in [
         "--store design.toml/store",
+        "--store design.toml/store --sequential",
         "--store unknown://bucket",
         "--hosts hosts.txt --launch ./mistyped",
         "--hosts hosts.txt --launch false",
@@ -306,10 +307,9 @@ fn a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit() {
     let desk = Desk::new();
     desk.run("--out out --sequential");
     let result = desk.read("out/result.json");
-    let run =
-        desk.start(&format!("{AGAIN} --json --set traffic.0.messages=100000000 --store design.toml/store"));
+    let run = desk.start(&format!("{AGAIN} --json --set traffic.0.messages=100000000 --store store"));
     run.await_line("started");
-    desk.shell(&format!("kill {}", run.child.id()));
+    desk.shell(&format!("rm -r store; touch store; kill {}", run.child.id()));
     assert!(run.finish().ends_with(1, "with a checkpoint at").times("commit").is_empty());
     desk.shell("test -f out/hosts/0/*/checkpoints/*");
     desk.call("run design.toml --out out").ends_with(2, "is whole in out/warpsim-replaced/1");

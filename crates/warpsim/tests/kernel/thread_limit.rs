@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::program::{Program, Running};
@@ -54,16 +55,31 @@ fn a_passing_shortage_of_threads_does_not_end_a_launch() {
     end_shortage_and_finish(run, &folder);
 }
 
-/// Expected to fail: a run does not wait at the limit on processes.
 #[test]
-#[should_panic(expected = "it gave up")]
 fn a_passing_shortage_of_threads_does_not_end_a_run_on_one_machine() {
+    let lone = (0..8).map(|spared| ("--workers 2", spared));
+    for (flags, spared) in lone.chain([("--sequential", 0), ("--hosts 1 --workers 2", 1)]) {
+        let folder = TempDir::new().unwrap();
+        begin_shortage(&folder);
+        let mut run = start(&scenario(), flags, &format!("after {spared}"), &folder);
+        await_complaints(&mut run, "too many processes", 1);
+        end_shortage_and_finish(run, &folder);
+    }
+}
+
+#[test]
+fn a_signal_stops_a_run_that_waits_for_threads() {
     let folder = TempDir::new().unwrap();
     begin_shortage(&folder);
-    let mut run = start(&scenario(), "--workers 2", "after 2", &folder);
-    await_complaints(&mut run, "thread", 1);
-    fs::remove_file(folder.path().join(SHORTAGE)).unwrap();
-    assert!(run.finish().file("result.json").is_some(), "it gave up");
+    let mut run = start(&scenario(), "--workers 2", "after 0", &folder);
+    await_complaints(&mut run, "tries again", 1);
+    kill_process(Pid::from_child(&run.child), Signal::TERM).unwrap();
+    let run = run.finish();
+    assert!(
+        run.status == Some(1) && run.lines.iter().any(|line| line["type"] == "preempted"),
+        "{}",
+        run.stderr
+    );
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::session::{Workdir, eventually, of_type};
+use crate::session::{SCENARIO, WARPSIM, Workdir, eventually, of_type};
 use crate::slurm::Slurm;
 
 const HELD_BACK: &str = "--checkpoint-every 1h --pause-file pause_file";
@@ -103,17 +103,40 @@ fn without_no_kill_a_job_that_loses_a_node_is_requeued_and_resumes() {
     assert_completes(&slurm, &job);
 }
 
-/// Expected to fail: Slurm only shrinks such a job, and the hosts do not requeue it for their launcher.
+#[test]
+fn with_no_kill_a_job_that_loses_the_node_of_its_script_is_requeued() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=3 --no-kill", "run", "--checkpoint-every 500ms --pause-file pause_file");
+    let started = wait_for_hosts(&slurm, 0, 3);
+    let committed = wait_for(&slurm, 0, |line| line["type"] == "commit")["time_ps"].as_u64();
+    let first = slurm.output_of(&format!("squeue -h -j {job} -o %B"));
+    // A machine that dies closes no connection, and tells nobody of its processes' ends.
+    let frozen = slurm.freeze_node(&job, &first);
+    kill_process(pid_of(&started["hosts"][0]), Signal::KILL).unwrap();
+    slurm.must_run(&format!("scontrol update NodeName={first} State=DOWN Reason=test"));
+    eventually(|| slurm.output_of(&format!("squeue -h -j {job} -o %T")) != "RUNNING");
+    frozen.into_iter().for_each(|process| _ = kill_process(process, Signal::KILL));
+    let seen = slurm.lines().len();
+    slurm.restart_when_requeued(&job);
+    assert!(wait_for(&slurm, seen, |line| line["type"] == "resumed")["time_ps"].as_u64() >= committed);
+    assert_completes(&slurm, &job);
+    assert!(slurm.output_of(&format!("scontrol show job {job}")).contains("Restarts=1 "));
+}
+
+/// Expected to fail: Slurm kills the script and all its steps at once, and takes that for the job's end.
 #[test]
 #[should_panic(expected = "it has not been requeued")]
-fn with_no_kill_a_job_that_loses_the_node_of_its_script_is_requeued() {
+fn with_no_kill_a_job_is_requeued_if_the_live_node_of_its_script_is_set_down() {
     let slurm = Slurm::start();
     slurm.workdir.hold_back();
     let job = slurm.submit("--nodes=3 --no-kill", "run", HELD_BACK);
     wait_for_hosts(&slurm, 0, 3);
     let first = slurm.output_of(&format!("squeue -h -j {job} -o %B"));
     slurm.must_run(&format!("scontrol update NodeName={first} State=DOWN Reason=test"));
-    assert!(slurm.output_of(&format!("squeue -h -j {job} -o %T")) != "RUNNING", "it has not been requeued");
+    let state = || slurm.output_of(&format!("squeue -h -j {job} -o %T"));
+    eventually(|| !["RUNNING", "COMPLETING"].contains(&&*state()));
+    assert!(state() == "PENDING", "it has not been requeued");
 }
 
 #[test]
@@ -200,4 +223,25 @@ fn a_job_that_has_inherited_another_kind_of_memory_limit_starts_its_hosts() {
     slurm.workdir.hold_back();
     let job = slurm.submit("--nodes=2 --export=ALL,SLURM_MEM_PER_NODE=0,SLURM_MEM_PER_CPU=1000", "run", "");
     assert_completes(&slurm, &job);
+}
+
+#[test]
+fn a_job_that_has_inherited_an_arrays_numbers_requeues_itself() {
+    let slurm = Slurm::start();
+    slurm.workdir.hold_back();
+    let job =
+        slurm.submit("--nodes=1 --export=ALL,SLURM_ARRAY_JOB_ID=77,SLURM_ARRAY_TASK_ID=3", "run", HELD_BACK);
+    wait_for(&slurm, 0, |line| line["type"] == "progress");
+    stop_and_resume(&slurm, &job, 1, &format!("scancel --signal=USR1 --batch {job}"));
+    assert_completes(&slurm, &job);
+}
+
+#[test]
+fn a_step_keeps_to_its_node_though_its_job_was_submitted_from_an_interactive_session() {
+    let slurm = Slurm::start();
+    let run = format!("srun --nodes=1 --ntasks=1 {WARPSIM:?} run {SCENARIO:?} --out out --json --until 1us");
+    slurm
+        .must_run(&format!("sbatch --nodes=2 --export=ALL,SLURM_PTY_PORT=1 --output=job.out --wrap='{run}'"));
+    let started = wait_for(&slurm, 0, |line| line["type"] == "started");
+    assert_eq!(started["hosts"].as_array().unwrap().len(), 1);
 }

@@ -121,6 +121,36 @@ impl Slurm {
         self.workdir.read("job.out").lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
     }
 
+    /// Kills a node's daemon. It pauses the job's script there, all that this has started, and what watches it, and returns those.
+    pub fn freeze_node(&self, job: &str, node: &str) -> Vec<Pid> {
+        let daemon = self.workdir.read(&format!("{node}.pid")).trim().parse().unwrap();
+        kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+        let marks = [format!("SLURM_JOB_ID={job}\0"), format!("SLURMD_NODENAME={node}\0")];
+        let mut processes = self.processes();
+        processes
+            .retain(|(_, all)| marks.iter().all(|it| all.contains(it)) && !all.contains("SLURM_STEP_ID="));
+        let parent = |pid: Pid| {
+            let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).ok()?;
+            Pid::from_raw(status.lines().find_map(|line| line.strip_prefix("PPid:\t"))?.parse().ok()?)
+        };
+        let frozen =
+            Vec::from_iter(processes.into_iter().flat_map(|(pid, _)| parent(pid).into_iter().chain([pid])));
+        frozen.iter().for_each(|&pid| _ = kill_process(pid, Signal::STOP));
+        frozen
+    }
+
+    /// All that this Slurm has started, each with its environment, which names the configuration.
+    fn processes(&self) -> Vec<(Pid, String)> {
+        let ours = format!("SLURM_CONF={}\0", self.workdir.path("slurm.conf").display());
+        let process = |entry: fs::DirEntry| {
+            let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+            let environment =
+                String::from_utf8_lossy(&fs::read(entry.path().join("environ")).ok()?).into_owned();
+            environment.contains(&ours).then_some((pid, environment))
+        };
+        fs::read_dir("/proc").unwrap().flatten().filter_map(process).collect()
+    }
+
     /// Waits until the job is back in the queue, and spares it the two minutes that Slurm would keep it there.
     pub fn restart_when_requeued(&self, job: &str) {
         eventually(|| self.output_of(&format!("squeue --noheader --jobs={job} --format=%T")) == "PENDING");
@@ -143,14 +173,7 @@ impl Drop for Slurm {
             }
         }
         self.daemons.iter_mut().for_each(|daemon| _ = daemon.kill().and(daemon.wait()));
-        // Steps outlive their node's daemon. All that this Slurm has started knows its configuration.
-        let ours = format!("SLURM_CONF={}\0", self.workdir.path("slurm.conf").display());
-        for process in fs::read_dir("/proc").unwrap().flatten() {
-            let environment = fs::read(process.path().join("environ")).unwrap_or_default();
-            let pid = process.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
-            if let Some(pid) = pid.filter(|_| String::from_utf8_lossy(&environment).contains(&ours)) {
-                _ = kill_process(pid, Signal::KILL);
-            }
-        }
+        // Steps outlive their node's daemon.
+        self.processes().into_iter().for_each(|(pid, _)| _ = kill_process(pid, Signal::KILL));
     }
 }
