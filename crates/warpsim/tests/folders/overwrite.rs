@@ -309,7 +309,7 @@ fn a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit() {
     let result = desk.read("out/result.json");
     let run = desk.start(&format!("{AGAIN} --json --set traffic.0.messages=100000000 --store store"));
     run.await_line("started");
-    desk.shell(&format!("rm -r store; touch store; kill {}", run.child.id()));
+    desk.shell(&format!("until rm -rf store && echo >store; do :; done; kill {}", run.child.id()));
     assert!(run.finish().ends_with(1, "with a checkpoint at").times("commit").is_empty());
     desk.shell("test -f out/hosts/0/*/checkpoints/*");
     desk.call("run design.toml --out out").ends_with(2, "is whole in out/warpsim-replaced/1");
