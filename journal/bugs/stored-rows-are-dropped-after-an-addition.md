@@ -13,3 +13,5 @@
 **Cost.** Each sweep reads its former table, and the job of each run that it drops.
 
 **Without `results.csv`** there was no guard at all, and the other stored tables were written over. The rows then come from `sweep.json` and the runs' folders: `the_other_tables_of_an_earlier_release_are_guarded_though_one_has_been_moved`.
+
+**A result whose outcome is `unfinished`** was not guarded, since a run that has no result has the same word in the table. An independent test found it. The run's folder now decides: `a_stored_row_is_guarded_though_its_outcome_is_unfinished`.

@@ -109,8 +109,12 @@ impl StoredSweep {
             let runs = self.manifest["runs"].as_array().into_iter().flatten();
             kept.extend(runs.filter(is_planned).filter_map(|run| run["folder"].as_str().map(Path::new)));
         }
-        let is_lost =
-            |row: &&Row| !["failed", "unfinished"].contains(&&*row.status) && !kept.contains(&*row.folder);
+        // A run that has its result may have the outcome `unfinished` too.
+        let has_verdict = |row: &Row| {
+            !["failed", "unfinished"].contains(&&*row.status)
+                || Status::of(&self.out.join(&row.folder)).is_final()
+        };
+        let is_lost = |row: &&Row| !kept.contains(&*row.folder) && has_verdict(row);
         let listed =
             HashSet::<_>::from_iter(directory::listed_runs(&self.out, &self.manifest["runs"]).flatten());
         let is_stored = |row: &&Row| {

@@ -292,3 +292,8 @@ fn a_stored_result_opens_again_after_an_overwrite_was_killed_at_any_rename() {
         }
     }
 }
+
+#[test]
+fn a_stored_row_is_guarded_though_its_outcome_is_unfinished() {
+    look(&desk_of("0.2.0"), "sweep unmatched.toml --seeds 1", "unmatched-sweep").ends_with(2, "is not among");
+}
