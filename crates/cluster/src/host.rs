@@ -368,9 +368,7 @@ impl Supervisor {
             | Action::Prune(_)
             | Action::Remember(_) => {
                 self.collector.checkpoints += u64::from(matches!(action, Action::Prune(_)));
-                if let Action::Remember(note) = action
-                    && self.host.settings.can_be_overtaken()
-                {
+                if let Action::Remember(note) = action {
                     self.show(Status::Remember(note));
                 }
                 _ = self.disk_queue.send((action, self.leads_epoch()));

@@ -22,8 +22,8 @@ mod storage;
 mod trial;
 
 pub use authority::{
-    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
-    remember_commit, remembered_in,
+    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_copied,
+    note_first_launch, remember_commit, remembered_in,
 };
 pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
@@ -55,6 +55,9 @@ pub use settings::{Launch, Place, Settings};
 pub use slow_start::say_if_slow;
 pub use storage::shared_store::{existing_store, run_key};
 use warpsim_store::{held, own};
+
+/// How the error of a host begins whose credentials etcd has refused.
+pub const ETCD_REFUSAL: &str = "can't use --etcd; check";
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

@@ -1,73 +1,73 @@
 //! What a sequential run asks of its `--store` and its `--etcd`. It has no host, and commits only when a signal stops it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use warpsim_catalog::{CheckpointId, CommitDelta, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::timeouts::{
-    ETCD_ALLOWANCE, ETCD_LEASE, LEASE, PRINTING, STORE_BACKOFF, STORE_LEASE, WAIT_NOTICE,
-};
+use warpsim_recovery::timeouts::{LEASE, PRINTING, STORE_BACKOFF, STORE_LEASE, WAIT_NOTICE};
 use warpsim_recovery::{HostId, Proposal, RunState};
-use warpsim_store::Store;
+use warpsim_runtime::Simulation;
+use warpsim_store::{SharedStore, Store};
 
-use crate::authority::Etcd;
-use crate::storage::other_names::last_commits;
+use crate::authority::{Etcd, remembered_alone};
+use crate::storage::former_ids::{FormerIds, Listing};
 use crate::storage::shared_store::open_store;
 use crate::{Error, Settings, existing_store};
 
 /// For how long a failure is waited out. A run that is stopping has a minute in all.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-/// The store and the etcd of these settings, if they name any.
-pub struct SequentialServices(pub Settings);
+/// The store and the etcd of a run, if it has any.
+pub struct SequentialServices {
+    /// What names them.
+    pub settings: Settings,
+    /// The ids that its folder remembers from stores.
+    former_ids: BTreeMap<RunId, bool>,
+}
 
 impl SequentialServices {
-    /// The last commit that either has.
-    pub async fn last_commit(&self) -> Result<Time, Error> {
-        let in_store = async || match self.used_store()? {
-            Some(store) => self.last_commit_in(&store).await.map(Some),
-            None => Ok(None),
-        };
-        let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
-        Ok(persist(in_store).await?.max(in_etcd).unwrap_or_default())
+    /// Reads the run's folder, and asks nothing of them yet.
+    pub fn new(settings: Settings, simulation: &dyn Simulation) -> Result<Self, Error> {
+        Ok(Self { former_ids: remembered_alone(&settings, simulation)?.ids_in_stores(), settings })
     }
 
-    /// That of the run's `own` part, and of any other that shares an id with it.
-    async fn last_commit_in(&self, own: &Store) -> Result<Time, Error> {
-        let read = async |part: &Store| {
-            let last = part.checkpoints().await?.pop_last().map_or(Time::ZERO, |last| last.time);
-            Ok::<_, warpsim_store::Error>((part.run_ids().await?, last))
-        };
-        let ((ids, last), mut parts) = (read(own).await.map_err(failed)?, Vec::new());
-        if let Some(url) = self.0.store.as_ref().filter(|_| !self.0.has_run_name && !ids.is_empty()) {
-            for part in open_store(url, &self.0.job)?.runs().await.map_err(failed)? {
-                match read(&part).await {
-                    Err(error) if error.may_pass() => return Err(failed(error)),
-                    // One that is refused is another user's.
-                    found => parts.extend(found),
-                }
-            }
-        }
-        let joined = last_commits(&parts);
-        Ok(ids.iter().filter_map(|id| joined.get(id).copied()).fold(last, Time::max))
-    }
-
-    /// The ids that the run has in them.
-    pub async fn run_ids(&self) -> Result<BTreeSet<RunId>, Error> {
-        let in_store = async || match self.used_store()? {
-            Some(store) => store.run_ids().await.map_err(failed),
-            None => Ok(BTreeSet::new()),
-        };
+    /// The last commit that either has, and the ids whose commits that allows for.
+    pub async fn last_commit(&self) -> Result<(Time, BTreeSet<RunId>), Error> {
         let in_etcd = self.propose(Proposal::Read).await?.filter(|state| state.number > 0);
-        Ok(persist(in_store).await?.into_iter().chain(in_etcd.map(|state| state.run)).collect())
+        let (in_store, listing) = persist(async || self.search_store().await).await?;
+        let ids = listing.last_commits().into_keys().chain(in_etcd.as_ref().map(|state| state.run)).collect();
+        Ok((in_etcd.and_then(|state| state.commit).map_or(in_store, |it| in_store.max(it.time())), ids))
+    }
+
+    /// The last commit under the run's name, or under any that its ids lead to.
+    async fn search_store(&self) -> Result<(Time, Listing), Error> {
+        let Some((all, own)) = self.used_store()? else { return Ok(Default::default()) };
+        let mut ids = own.run_ids().await.map_err(failed)?;
+        let last = own.checkpoints().await.map_err(failed)?.pop_last().map_or(Time::ZERO, |last| last.time);
+        ids.extend(self.former_ids.keys());
+        if ids.is_empty() {
+            return Ok((last, Listing::default()));
+        }
+        let mut listing = self.former_ids_in(&all).look_for().await.map_err(failed)?;
+        let found = listing.last_commits();
+        let needs_all = !self.settings.has_run_name || ids.iter().any(|id| !found.contains_key(id));
+        // One that is refused is another user's.
+        if let Some((_, error)) = listing.unread.drain(..).find(|(_, error)| needs_all && error.may_pass()) {
+            return Err(failed(error));
+        }
+        Ok((ids.iter().filter_map(|id| found.get(id).copied()).fold(last, Time::max), listing))
+    }
+
+    fn former_ids_in<'a>(&'a self, all: &'a SharedStore) -> FormerIds<'a> {
+        FormerIds { ids: &self.former_ids, all, settings: &self.settings, host: None }
     }
 
     /// The store, with the checkpoints in it at which a signal has stopped the run, the latest first.
     pub async fn interruptions(&self, is_what_if: bool) -> Result<Vec<(Store, CheckpointId)>, Error> {
         let list = async || {
-            let Some(store) = self.used_store()? else { return Ok(Vec::new()) };
+            let Some((_, store)) = self.used_store()? else { return Ok(Vec::new()) };
             let noted = store.interruptions(is_what_if).await.map_err(failed)?;
             let stored =
                 store.checkpoint_files().await.map_err(failed)?.into_iter().rev().map(|it| it.checkpoint);
@@ -98,19 +98,28 @@ impl SequentialServices {
         checkpoint: CheckpointId,
         is_what_if: bool,
     ) -> Result<(), Error> {
-        let Some(store) = persist(async || self.0.own_store()).await? else { return Ok(()) };
+        let Some(store) = persist(async || self.settings.own_store()).await? else { return Ok(()) };
         disk.claim(checkpoint.epoch).await.map_err(failed)?;
         Self::copy(disk, &store, checkpoint, is_what_if, false).await
     }
 
-    /// Commits one that has been uploaded. If it is the last commit, so that its line may be printed, the run's id is returned.
-    pub async fn commit(&self, disk: &Store, checkpoint: CheckpointId) -> Result<Option<RunId>, Error> {
-        if self.last_commit().await? > checkpoint.time {
-            return Ok(None);
+    /// Commits one that has been uploaded, and has the folder `remember` the run's id. Returns whether it is the last commit even
+    /// then, so that its line may be printed.
+    pub async fn commit(
+        &self,
+        disk: &Store,
+        checkpoint: CheckpointId,
+        remember: impl FnOnce(Option<RunId>) -> Result<(), Error>,
+    ) -> Result<bool, Error> {
+        let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
+        let (last, listing) = persist(async || self.search_store().await).await?;
+        if in_etcd.max(Some(last)) > Some(checkpoint.time) {
+            return Ok(false);
         }
-        let store = persist(async || self.0.own_store()).await?;
+        let store = persist(async || self.store()).await?;
         let in_store = persist(async || {
-            let Some(store) = &store else { return Ok(None) };
+            let Some((all, store)) = &store else { return Ok(None) };
+            self.former_ids_in(all).take_along(store, &listing).await.map_err(failed)?;
             let id = store.run_ids().await.map_err(failed)?.pop_first().unwrap_or(RunId(checkpoint.epoch.0));
             store.add_run_id(id).await.map(|()| Some(id)).map_err(failed)
         });
@@ -119,39 +128,50 @@ impl SequentialServices {
         let pieces = commit.rows.iter().filter(|rows| rows.epoch == checkpoint.epoch).map(|rows| rows.end);
         let commit = CommitDelta::new(checkpoint, commit.totals, pieces.collect());
         let marks = async || match &store {
-            Some(store) => store.announce(checkpoint.time, checkpoint.epoch.0).await.map_err(failed),
+            Some((_, store)) => store.announce(checkpoint.time, checkpoint.epoch.0).await.map_err(failed),
             None => Ok(Default::default()),
         };
         let started = self.propose(Proposal::StartEpoch(checkpoint.epoch, vec![HostId(0)])).await?;
-        let etcds_lease =
-            started.filter(|it| it.number > 1).map(|it| ETCD_LEASE + it.allowance.min(ETCD_ALLOWANCE));
+        let etcds_lease = started.filter(|it| it.number > 1).map(|it| it.longest_lease());
         // Another start of the run may be about to print an earlier time.
         if let Some(lease) = etcds_lease.max((persist(marks).await?.len() > 1).then_some(STORE_LEASE)) {
             sleep(lease + LEASE + 2 * PRINTING).await;
         }
         let taken =
             self.propose(Proposal::Commit(commit.clone(), vec![vec![HostId(0)]], Duration::ZERO)).await?;
+        let is_last = async |in_etcd: Option<RunState>| -> Result<bool, Error> {
+            Ok(in_etcd.is_none_or(|it| it.epoch == checkpoint.epoch && it.commit.as_ref() == Some(&commit))
+                && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time))
+        };
         let run = taken.as_ref().map(|state| state.run).or(in_store);
-        let is_last = taken
-            .is_none_or(|state| state.epoch == checkpoint.epoch && state.commit == Some(commit))
-            && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time);
-        Ok(run.filter(|_| is_last))
+        if !is_last(taken).await? {
+            return Ok(false);
+        }
+        remember(run)?;
+        // The disk may have taken any time.
+        is_last(self.propose(Proposal::Read).await?).await
     }
 
-    /// Nothing is made in a store that the job has never used.
-    fn used_store(&self) -> Result<Option<Store>, Error> {
+    /// All runs' parts of the store, and this one's.
+    fn store(&self) -> Result<Option<(SharedStore, Store)>, Error> {
+        let all = self.settings.store.as_ref().map(|url| open_store(url, &self.settings.job)).transpose()?;
+        Ok(all.zip(self.settings.own_store()?))
+    }
+
+    /// Likewise, but nothing is made in a store that the job has never used.
+    fn used_store(&self) -> Result<Option<(SharedStore, Store)>, Error> {
         let user = rustix::process::geteuid().as_raw();
-        match &self.0.store {
-            Some(url) if existing_store(url, &self.0.job, user)?.is_some() => self.0.own_store(),
+        match &self.settings.store {
+            Some(url) if existing_store(url, &self.settings.job, user)?.is_some() => self.store(),
             _ => Ok(None),
         }
     }
 
     async fn propose(&self, proposal: Proposal) -> Result<Option<RunState>, Error> {
-        if self.0.etcd.is_empty() {
+        if self.settings.etcd.is_empty() {
             return Ok(None);
         }
-        let etcd = Etcd::new(&self.0)?;
+        let etcd = Etcd::new(&self.settings)?;
         let propose = async || {
             let answer = etcd.propose(&proposal, WAIT_NOTICE).await;
             etcd.check_access(&answer)?;

@@ -1,6 +1,6 @@
 //! What a [`Node`](crate::Node) is told by its host, and what it asks of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,8 +120,8 @@ pub enum Action {
 /// What disks remember of a run's past in a shared store.
 #[derive(Clone, Debug)]
 pub struct FormerNames {
-    /// The ids that it has had there.
-    pub ids: BTreeSet<RunId>,
+    /// The ids that it has had there, each with whether only copies of folders remember it.
+    pub ids: BTreeMap<RunId, bool>,
     /// The last commit that they know of.
     pub floor: Time,
 }

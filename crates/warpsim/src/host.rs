@@ -10,11 +10,12 @@ use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
-    StatusEvent, StopHandle, cannot_hand_on, refuse_removed_run,
+    StatusEvent, StopHandle, cannot_hand_on, refuse_removed_run, saved_name,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{Simulation, explain_refusal};
+use warpsim_runtime::{Job, Simulation, explain_refusal};
+use warpsim_store::{Store, own};
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
@@ -26,7 +27,7 @@ use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_i
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::upgrade::{show_stored_completion, show_stored_verdict};
-use crate::{arguments, publish};
+use crate::{arguments, directory, publish};
 
 /// How often signals are looked for.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -74,6 +75,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         display.warn(&cannot_hand_on(&out, &why));
         return display.verdict(&out);
     }
+    link_gathered_checkpoint(&out, &scenario.job, me);
     // A signal to one host must not stop the whole run.
     let signals = StopSignals::catch_request_to_leave()?;
     explain_interrupt(
@@ -112,6 +114,17 @@ fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Setti
         return Err(bad_input(format!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
     Ok((settings, Place { me, ..Place::alone() }, hosts))
+}
+
+/// Gives a host on this machine what a launcher has gathered here. If that fails, it is only computed again.
+pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job, host: HostId) {
+    let folder = directory::gathered(out, job);
+    if Store::has_record(&folder)
+        && own::require(&folder, 1).is_ok()
+        && let Ok(host) = Folder::make(out, host)
+    {
+        _ = Store::link_files(&folder, &host.join(saved_name(job)));
+    }
 }
 
 fn bad_input(why: String) -> Failure {

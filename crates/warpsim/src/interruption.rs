@@ -59,13 +59,13 @@ pub(crate) struct Sharing {
 }
 
 impl Sharing {
-    pub fn new(settings: Settings, is_what_if: bool) -> Result<Self, Failure> {
-        Ok(Self { services: SequentialServices(settings), runtime: records::runtime()?, is_what_if })
+    pub fn new(services: SequentialServices, is_what_if: bool) -> Result<Self, Failure> {
+        Ok(Self { services, runtime: records::runtime()?, is_what_if })
     }
 
     /// Gives the folder the store's latest, unless it has one as late. Returns the run's last commit, if that can be read.
     pub fn fetch(&self) -> Option<Time> {
-        let Settings { out, job, .. } = &self.services.0;
+        let Settings { out, job, .. } = &self.services.settings;
         let here = Stores::of_run(out, job, None).ok()?;
         let (noted, whole) = (here.interruptions(self.is_what_if).ok()?, here.whole_checkpoints().ok()?);
         let latest = whole.iter().map(|(it, _)| it.checkpoint).filter(|it| noted.contains(it)).max();
@@ -87,26 +87,31 @@ impl Sharing {
                     Err(error) => display::warn(&format!("a checkpoint in --store is passed over: {error}")),
                 }
             }
-            self.services.last_commit().await
+            Ok(self.services.last_commit().await?.0)
         })
     }
 
-    /// Gives the store a checkpoint of the folder's. If that is now the run's last commit, it returns the run's id.
-    pub fn save(&self, checkpoint: CheckpointId, may_commit: bool) -> Option<RunId> {
+    /// Gives the store a checkpoint of the folder's. Returns whether that is now the run's last commit, and has been [remembered](SequentialServices::commit).
+    pub fn save(
+        &self,
+        checkpoint: CheckpointId,
+        may_commit: bool,
+        remember: impl FnOnce(Option<RunId>) -> Result<(), Error>,
+    ) -> bool {
         let commit = async {
             let disk = self.disk()?;
             self.services.upload(&disk, checkpoint, self.is_what_if).await?;
-            if may_commit { self.services.commit(&disk, checkpoint).await } else { Ok(None) }
+            Ok(may_commit && self.services.commit(&disk, checkpoint, remember).await?)
         };
-        self.attempt("the checkpoint is in --out, but is not committed", commit).flatten()
+        self.attempt("the checkpoint is in --out, but is not committed", commit).unwrap_or(false)
     }
 
     pub fn run_ids(&self) -> BTreeSet<RunId> {
-        self.attempt("the run's id can't be read", self.services.run_ids()).unwrap_or_default()
+        self.attempt("the run's id can't be read", self.services.last_commit()).unwrap_or_default().1
     }
 
     fn disk(&self) -> Result<Store, Error> {
-        let Settings { out, job, .. } = &self.services.0;
+        let Settings { out, job, .. } = &self.services.settings;
         let folder = Folder::make(out, HostId(0))?.join(saved_name(job));
         Store::folder(&folder).map_err(Error::other)
     }

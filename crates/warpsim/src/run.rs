@@ -229,6 +229,9 @@ impl<'a> Start<'a> {
         };
         // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
         let is_over = Publication::look_in(&out).while_("looking for a result")?;
+        if exclusive && !is_over {
+            launch::fetch_last_checkpoint(&out, &common.settings(scenario, "")?, &signals)?;
+        }
         if arguments.is_sequential() && !(is_over && common.until.is_some()) {
             // A check must see every event, and a run that is over has nothing to save.
             let signals = (!arguments.check_handlers && !is_over).then_some(&signals);
@@ -257,9 +260,8 @@ impl<'a> Start<'a> {
         let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
         let settings = Settings { cores, ..common.settings(scenario, &full_path.to_string_lossy())? };
         let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
-        if fleet.as_ref().is_none_or(Fleet::is_local) {
-            launch::fetch_last_checkpoint(&out, &settings, &signals)?;
-            launch::link_gathered_checkpoint(&here.out, &here.job);
+        if exclusive {
+            host::link_gathered_checkpoint(&here.out, &here.job, HostId(0));
         }
         if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&here, hosts))?
             && let Some(branch) = branch(parent, &display)

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Folder, FolderLock, Status, admit_start, may_lack_a_commit, remember_commit};
+use warpsim_cluster::{
+    Folder, FolderLock, SequentialServices, Status, admit_start, may_lack_a_commit, remember_commit,
+};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -76,7 +78,10 @@ pub(crate) fn run(
     let sharing = (arguments.expects_shared_commits() && signals.is_some()).then(|| {
         let name = out.canonicalize().while_("finding --out")?;
         let settings = arguments.common.settings(scenario, &name.to_string_lossy())?;
-        Sharing::new(claim.localise(settings), arguments.from.is_some())
+        Sharing::new(
+            SequentialServices::new(claim.localise(settings), &*scenario.simulation)?,
+            arguments.from.is_some(),
+        )
     });
     let sharing = sharing.transpose()?;
     let shared_floor = sharing.as_ref().map_or(Time::ZERO, |it| it.fetch().unwrap_or(Time::MAX));
@@ -93,9 +98,10 @@ pub(crate) fn run(
         let lacks = |found| may_lack_a_commit(&settings, &*scenario.simulation, &found);
         Ok(lacks(BTreeSet::new())? && sharing.as_ref().map_or(Ok(true), |it| lacks(it.run_ids()))?)
     };
-    let announce = |display: &Display, time, totals, run| -> Result<(), Failure> {
+    let announce = |display: &Display, time, totals| -> Result<(), Failure> {
+        remember_commit(&settings()?, &*scenario.simulation, None, time)?;
         display.commit(time, totals);
-        Ok(remember_commit(&settings()?, &*scenario.simulation, run, time)?)
+        Ok(())
     };
     let is_silent = (saves || branch.is_some()) && must_be_silent()?;
     if is_silent {
@@ -168,10 +174,14 @@ pub(crate) fn run(
                 let noted = checkpoints.map(|it| it.note_interruption(stop, arguments.from.is_some()));
                 let noted = noted.transpose().while_("storing a checkpoint")?;
                 let may_announce = stop >= floor && !must_be_silent()?;
-                let run =
-                    sharing.as_ref().zip(noted).map(|(sharing, noted)| sharing.save(noted, may_announce));
-                let saved = (may_announce && run != Some(None)).then_some(stop);
-                saved.map_or(Ok(()), |time| announce(display, time, replay.totals(), run.flatten()))?;
+                let settings = settings()?;
+                let remember = |run| remember_commit(&settings, &*scenario.simulation, run, stop);
+                let is_committed = match sharing.as_ref().zip(noted) {
+                    Some((sharing, noted)) => sharing.save(noted, may_announce, remember),
+                    None => may_announce && remember(None).map(|()| true)?,
+                };
+                let saved =
+                    is_committed.then_some(stop).inspect(|&time| display.commit(time, replay.totals()));
                 signals.inspect(|signals| signals.answer(display, saved));
                 return Err(stopped_by_signal(Some(stop)));
             }
@@ -180,13 +190,13 @@ pub(crate) fn run(
             }
             Ok(Pause::Reached) if cuts.remove(&stop) => {
                 if stop >= floor && !is_silent {
-                    announce(display, stop, replay.totals(), None)?
+                    announce(display, stop, replay.totals())?
                 }
             }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 if !is_silent {
-                    announce(display, until, totals, None)?;
+                    announce(display, until, totals)?;
                 }
                 claim.confirm()?;
                 let conclusion = partial::unless_panicked(replay.conclude_partial(until));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 use warpsim_recovery::{Config, Memory, Note};
@@ -34,38 +35,39 @@ struct Contents {
     memory: Memory,
 }
 
+/// The contents stay unparsed, since another build's may have other fields.
 #[derive(Serialize, Deserialize)]
 struct Checked {
-    contents: Contents,
+    contents: Value,
     checksum: String,
 }
 
-impl Contents {
-    fn checksum(&self) -> String {
-        blake3::hash(&serde_json::to_vec(self).expect("it is plain data")).to_string()
-    }
+fn checksum_of(contents: &Value) -> String {
+    blake3::hash(contents.to_string().as_bytes()).to_string()
+}
 
+impl Contents {
     /// A file that is damaged, or stays unreadable, is named and counts as an empty disk's. So does another job's.
     fn read(folder: &Path, job: &str, notify: impl Fn(String)) -> Self {
         let file = folder.join(FILE);
         let check = |bytes: Vec<u8>| {
             let checked = serde_json::from_slice(&bytes).ok();
-            let intact = checked.filter(|Checked { contents, checksum }| contents.checksum() == *checksum);
+            let intact = checked.filter(|Checked { contents, checksum }| checksum_of(contents) == *checksum);
             intact.ok_or("is damaged: it does not match its checksum".to_owned())
         };
         let bytes =
             persist(|| unless_absent(own::read(&file))).map_err(|error| format!("can't be read: {error}"));
-        match bytes.and_then(|bytes| bytes.map(check).transpose()) {
-            Ok(Some(Checked { contents, .. })) if contents.job == job => return contents,
-            Ok(_) => {}
-            Err(why) => notify(format!("{} {why}; it is passed over", file.display())),
-        }
-        Self { job: job.into(), ..Self::default() }
+        let checked = bytes.and_then(|bytes| bytes.map(check).transpose());
+        let checked =
+            checked.inspect_err(|why| notify(format!("{} {why}; it is passed over", file.display())));
+        let found = checked.ok().flatten().and_then(|checked| Self::deserialize(checked.contents).ok());
+        found.filter(|found| found.job == job).unwrap_or(Self { job: job.into(), ..Self::default() })
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {
         fs::create_dir_all(folder)?;
-        let checked = Checked { contents: self.clone(), checksum: self.checksum() };
+        let contents = serde_json::to_value(self)?;
+        let checked = Checked { checksum: checksum_of(&contents), contents };
         write_atomically(folder, FILE, &serde_json::to_vec(&checked)?)
     }
 }
@@ -89,17 +91,26 @@ pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
 
 /// What a host's folder remembers of the job's runs.
 pub fn remembered_in(folder: &Path, job: &str) -> Memory {
-    Contents::read(folder, job, drop).memory
+    marked_if_copied(Contents::read(folder, job, drop).memory, folder)
 }
 
-/// Has a folder remember that it came as a copy, since nothing else shows that once a host has taken it over.
-pub(crate) fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
+/// Marks what a host's folder remembers, if that is a copy which no host has used yet.
+fn marked_if_copied(mut memory: Memory, folder: &Path) -> Memory {
+    if is_copy(folder) {
+        memory.note_copied();
+    }
+    memory
+}
+
+/// Has a folder remember that it came as a copy, since nothing else shows that once a host or a launcher has taken it over.
+pub fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
     let mut contents = Contents::read(folder, job, drop);
     contents.memory.note_copied();
     if contents.memory.is_empty() { Ok(()) } else { contents.write(folder) }
 }
 
 /// What a launcher's folder remembers of a store or an etcd, in which other launchers may have committed more than its record has.
+/// It also remembers a commit, which shows the authorities that it has taken over from.
 pub struct LaunchersMemory {
     folder: PathBuf,
     contents: Contents,
@@ -118,13 +129,10 @@ impl LaunchersMemory {
     }
 
     /// Syncs it before a commit, with what the hosts have `noted` since the last. A run that has neither authority has taken over by now.
-    pub fn update(&mut self, noted: Option<&[Note]>) -> io::Result<()> {
+    pub fn update(&mut self, noted: &[Note], has_other_authority: bool) -> io::Result<()> {
         let mut next = self.contents.clone();
-        match noted {
-            Some(notes) => notes.iter().for_each(|&note| next.memory.note(note)),
-            None => next.memory = Memory::default(),
-        }
-        next.memory.note_copied();
+        noted.iter().for_each(|&note| next.memory.note(note));
+        next.memory = next.memory.for_launcher(has_other_authority);
         if next.memory != self.contents.memory {
             next.write(&self.folder)?;
             self.contents = next;
@@ -155,6 +163,11 @@ pub fn remember_commit(
     config.note_of_commit(run, time).map_or(Ok(()), |note| file.remember(note)).map_err(Error::other)
 }
 
+/// What all folders of the run on this disk remember.
+pub(crate) fn remembered_alone(settings: &Settings, simulation: &dyn Simulation) -> Result<Memory, Error> {
+    Ok(recall_alone(settings, simulation)?.1.memory)
+}
+
 fn recall_alone(settings: &Settings, simulation: &dyn Simulation) -> Result<(MemoryFile, Config), Error> {
     let mut config = settings.config(&Place::alone(), simulation);
     MemoryFile::recall(&settings.out, &saved_name(&settings.job), &mut config, drop)
@@ -173,7 +186,11 @@ impl MemoryFile {
         let (launcher, announced) = (LauncherId::read(out), last_recorded(&Folder::of_launcher(out), job)?);
         config.launchers.extend(launcher.filter(|_| announced > Time::ZERO).map(|id| id.run));
         config.floor = config.floor.max(announced);
-        config.memory.merge(&Contents::read(&Folder::of_launcher(out), job, &notify).memory);
+        let mut launchers = Contents::read(&Folder::of_launcher(out), job, &notify).memory;
+        if launcher.is_none() {
+            launchers.note_copied();
+        }
+        config.memory.merge(&launchers);
         let folders = persist(|| Folder::all(out))
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let folder = Folder::of(out, config.me);
@@ -194,10 +211,7 @@ impl MemoryFile {
                 }
                 recorded => config.floor = config.floor.max(recorded?),
             }
-            if is_copy(&folder) {
-                memory.note_copied();
-            }
-            config.memory.merge(&memory);
+            config.memory.merge(&marked_if_copied(memory, &folder));
         }
         config.floor = config.floor.max(config.memory.committed());
         Ok(Self { folder, contents: Mutex::new(own) })

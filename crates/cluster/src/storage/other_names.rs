@@ -1,10 +1,7 @@
 //! The parts of a shared store that have other names than the run has now. They are other runs', or its own from before it was
 //! moved or gained a launcher.
-//!
-//! Hosts that were started by hand may be started again without having heard of a launcher, and the other way round. So a run that goes
-//! to or from their empty name takes its id along, and parts that share an id have one last commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -13,26 +10,23 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, RunId};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Failure, FormerNames, Input};
+use warpsim_recovery::{Failure, FormerNames, Input};
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
+use crate::storage::former_ids::{FormerIds, REFUSAL_TIMEOUT, ask_other_part, side_by_side};
 use crate::storage::hangs;
-use crate::storage::shared_store::{persist, pieces_of, run_key};
+use crate::storage::shared_store::{persist, pieces_of};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
-/// How many parts are listed at once. A store may have thousands, and each listing waits for a round trip.
-const LISTINGS_AT_ONCE: usize = 16;
-/// For how long in all a search waits for parts that are refused.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a part that is still refused after that is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a host has found in those parts so far.
 #[derive(Default)]
 pub(crate) struct Search {
-    /// Their [ids].
+    /// Their ids, each with its [last commit](super::former_ids::Listing::last_commits).
     pub found: BTreeMap<RunId, Time>,
     /// What it last looked for.
     sought: Option<FormerNames>,
@@ -58,15 +52,16 @@ impl Search {
             Some(sought) => self.has_news.swap(false, Relaxed).then(|| sought.clone()),
         });
         if let Some((all, former)) = context.all_runs.as_ref().zip(former) {
-            let (found, unread) = ids(context, all, &former).await;
-            self.found.extend(found);
-            let kept = keep_ids(context, all, own, (&former, &self.found)).await;
-            _ = context.check_write(kept);
+            let ids = FormerIds { ids: &former.ids, all, settings: &context.settings, host: Some(context) };
+            let listing = ids.look_for().await.unwrap_or_default();
+            self.found.extend(listing.last_commits());
+            _ = context.check_write(ids.take_along(own, &listing).await);
             let adopted = adopt(context, all, own, (&former, &self.found)).await;
             adopted.unwrap_or_else(|error| context.notice(error));
-            (self.sought, self.unread) = (Some(former), unread);
+            (self.sought, self.unread) =
+                (Some(former), listing.unread.into_iter().map(|(part, _)| part).collect());
         }
-        let sought = self.sought.iter().flat_map(|former| former.ids.iter().copied());
+        let sought = self.sought.iter().flat_map(|former| former.ids.keys().copied());
         let missing = Vec::from_iter(sought.filter(|id| !self.found.contains_key(id)));
         if !missing.is_empty() && !self.unread.is_empty() && !context.settings.takes_over {
             self.retries.spawn(retry(
@@ -101,110 +96,7 @@ async fn retry(
 
 /// What this host's own disk knows.
 fn remembered(Context { config, .. }: &Context) -> FormerNames {
-    FormerNames {
-        ids: config.memory.run_under(AuthorityKind::Store).into_iter().collect(),
-        floor: config.floor,
-    }
-}
-
-async fn side_by_side<F: Future>(requests: Vec<F>) -> Vec<F::Output> {
-    stream::iter(requests).buffered(LISTINGS_AT_ONCE).collect().await
-}
-
-/// [Repeats](persist) a request if this run `needs` what it had under a former name. Otherwise one try is enough.
-/// A part of a bucket that is refused may well be another user's, so that is waited out only until the `deadline`.
-async fn ask_other_part<T, F>(
-    context: &Context,
-    needs: bool,
-    deadline: Instant,
-    request: impl Fn() -> F,
-) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let may_be_let_in = || context.shared.as_ref().is_some_and(Store::is_bucket) && Instant::now() < deadline;
-    let ask = || async {
-        match request().await {
-            Err(error) if needs && (error.may_pass() || may_be_let_in()) => Err(error),
-            answer => Ok(answer),
-        }
-    };
-    persist(context, ask).await?
-}
-
-/// The ids in all parts that can be read, each with its part's last commit. A run whose disks remember one of them has not lost
-/// its store, and announces nothing below that commit. But a `--run-name` of its own makes it another run from here on.
-/// It also returns the parts that stay unread.
-async fn ids(
-    context: &Context,
-    all: &SharedStore,
-    former: &FormerNames,
-) -> (BTreeMap<RunId, Time>, Vec<Store>) {
-    let (mut read, mut failed) = (Vec::new(), Vec::new());
-    let parts = persist(context, || all.runs()).await.unwrap_or_default();
-    let listings = side_by_side(parts.iter().map(|part| ids_in(context, part)).collect()).await;
-    for (part, listed) in parts.into_iter().zip(listings) {
-        match listed {
-            Ok(found) => read.push(found),
-            Err(_) => failed.push(part),
-        }
-    }
-    let deadline = Instant::now() + REFUSAL_TIMEOUT;
-    let mut unread = Vec::new();
-    for part in failed {
-        let needs = former.ids.iter().any(|id| read.iter().all(|(ids, _)| !ids.contains(id)));
-        match ask_other_part(context, needs, deadline, || ids_in(context, &part)).await {
-            Ok(found) => read.push(found),
-            Err(_) => unread.push(part),
-        }
-    }
-    (last_commits(&read), unread)
-}
-
-async fn ids_in(context: &Context, part: &Store) -> Result<(BTreeSet<RunId>, Time), Error> {
-    let last = if context.settings.has_run_name { None } else { part.checkpoints().await?.pop_last() };
-    Ok((part.run_ids().await?, last.map_or(Time::ZERO, |last| last.time)))
-}
-
-/// For each id, the last commit in any part that it leads to, through ids that parts share.
-pub(crate) fn last_commits(parts: &[(BTreeSet<RunId>, Time)]) -> BTreeMap<RunId, Time> {
-    let (mut times, mut has_changed) = (BTreeMap::new(), true);
-    while std::mem::take(&mut has_changed) {
-        for (ids, last) in parts {
-            let latest = ids.iter().filter_map(|id| times.get(id).copied()).fold(*last, Time::max);
-            ids.iter().for_each(|&id| has_changed |= times.insert(id, latest) != Some(latest));
-        }
-    }
-    times
-}
-
-/// Adds the run's former ids to its `own` part, if either part has the empty name.
-async fn keep_ids(
-    context: &Context,
-    all: &SharedStore,
-    own: &Store,
-    (names, found): (&FormerNames, &BTreeMap<RunId, Time>),
-) -> Result<(), Error> {
-    let mut former = BTreeSet::from_iter(names.ids.iter().copied().filter(|id| found.contains_key(id)));
-    if former.is_empty() || context.settings.has_run_name {
-        return Ok(());
-    }
-    let nameless = run_key(&context.settings.job, "");
-    if context.settings.etcd_key != nameless {
-        let part = all.to_read(&nameless);
-        former = &former
-            & &ask_other_part(context, true, Instant::now(), || part.run_ids()).await.unwrap_or_default();
-        // An id that another path has already taken may have come in a copy of that folder, which is a run of its own.
-        if !former.is_empty() {
-            let parts = persist(context, || all.runs()).await?;
-            let listings = side_by_side(parts.iter().map(Store::run_ids).collect()).await;
-            former.retain(|id| listings.iter().flatten().filter(|ids| ids.contains(id)).count() <= 1);
-        }
-    }
-    for &id in former.difference(&persist(context, || own.run_ids()).await?) {
-        persist(context, || own.add_run_id(id)).await?;
-    }
-    Ok(())
+    FormerNames { ids: config.memory.ids_in_stores(), floor: config.floor }
 }
 
 /// Gives the run a copy of the latest checkpoint up to where it is to stop that another run has in the store, unless it has come
@@ -215,7 +107,7 @@ async fn adopt(
     own: &Store,
     (names, ids): (&FormerNames, &BTreeMap<RunId, Time>),
 ) -> Result<(), Error> {
-    let former = names.ids.iter().filter_map(|id| ids.get(id).copied()).max();
+    let former = names.ids.keys().filter_map(|id| ids.get(id).copied()).max();
     let floor = names.floor.max(former.unwrap_or_default());
     let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
     let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(floor));
@@ -236,7 +128,7 @@ async fn adopt(
         let best =
             offers.iter().map(|(_, commit, _): &(_, Commit, _)| commit.time()).fold(recorded, Time::max);
         if inventory.is_err() && best < floor && former.is_some() {
-            inventory = ask_other_part(context, true, deadline, || other.inventory(drop)).await;
+            inventory = ask_other_part(Some(context), true, deadline, || other.inventory(drop)).await;
         }
         match inventory {
             Ok(Inventory { files, commits, .. }) => {

@@ -14,6 +14,8 @@ pub(crate) struct Latest {
     pub run: RunId,
     /// It may leave out what the epoch's plan knows already.
     pub time: Time,
+    /// Its [generation](Memory::generation_of). The leader adds that, from what the disks remember.
+    pub generation: u32,
 }
 
 /// Why there is no answer yet.

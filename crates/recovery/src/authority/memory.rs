@@ -1,7 +1,8 @@
 //! What a host's folder remembers: the run's id and its authority.
 //!
 //! While one authority takes over from another, it remembers both. Each comes with a time that is no earlier than any commit
-//! before it, so a later commit shows that it has been taken over from, and it is forgotten.
+//! before it, so a later commit shows that it has been taken over from, and it is forgotten. A start may only repeat the last commit,
+//! so among equal times the later *generation* counts as later. That is one more at each change of authority.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +16,8 @@ use crate::HostId;
 /// What one folder remembers, or several together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
-    /// A commit that has been made, under any authority.
-    committed: Time,
+    /// A commit that has been made, under any authority, and that one's generation.
+    committed: (Time, u32),
     runs: Vec<Run>,
 }
 
@@ -25,10 +26,19 @@ pub(super) struct Run {
     pub id: RunId,
     pub authority: AuthorityKind,
     floor: Time,
+    generation: u32,
+    /// Whether only copies of folders remember it.
+    is_copied: bool,
     /// The hash of the hosts file that it had by then.
     pub lines: u64,
     /// The machine of each host of its hosts file whose own folder is among these. Hosts on one machine need not share a disk.
     pub machines: BTreeMap<HostId, HostId>,
+}
+
+impl Run {
+    fn order(&self) -> (Time, u32) {
+        (self.floor, self.generation)
+    }
 }
 
 /// What a host is to add to its folder's [`Memory`].
@@ -38,11 +48,10 @@ pub struct Note {
     pub run: RunId,
     pub(crate) authority: AuthorityKind,
     pub(crate) floor: Time,
+    pub(crate) generation: u32,
     pub(crate) lines: u64,
     /// Whether a commit has been made at that time.
     pub(crate) is_committed: bool,
-    /// Whether that only repeats the last one, as a run does that is past `--until`.
-    pub(crate) is_repeated: bool,
     /// The host and its machine, if it is listed.
     pub(crate) machine: Option<(HostId, HostId)>,
 }
@@ -50,7 +59,7 @@ pub struct Note {
 impl Memory {
     /// The time of a commit that has been made.
     pub fn committed(&self) -> Time {
-        self.committed
+        self.committed.0
     }
 
     /// Whether it knows of no run.
@@ -64,10 +73,11 @@ impl Memory {
     }
 
     /// Adds a note.
-    pub fn note(&mut self, Note { run, authority, floor, lines, is_committed, is_repeated, machine }: Note) {
-        self.runs.retain(|other| !is_repeated || other.id == run || other.floor > floor);
-        let run = Run { id: run, authority, floor, lines, machines: machine.into_iter().collect() };
-        self.merge(&Self { committed: if is_committed { floor } else { Time::ZERO }, runs: vec![run] });
+    pub fn note(&mut self, Note { run, authority, floor, generation, lines, is_committed, machine }: Note) {
+        let machines = machine.into_iter().collect();
+        let run = Run { id: run, authority, floor, generation, is_copied: false, lines, machines };
+        let committed = if is_committed { run.order() } else { Default::default() };
+        self.merge(&Self { committed, runs: vec![run] });
     }
 
     /// Adds what another folder remembers.
@@ -80,12 +90,24 @@ impl Memory {
     pub fn with_folders(&self, folders: &[Self], last_commit: Time) -> Self {
         let mut all = Self::of_all(folders.iter().chain([self]));
         all.runs.retain(|run| run.floor >= last_commit || self.runs.iter().any(|own| own.id == run.id));
-        all.note_copied();
+        all.forget_machines();
         all
     }
 
     /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.
     pub fn note_copied(&mut self) {
+        self.runs.iter_mut().for_each(|run| run.is_copied = true);
+        self.forget_machines();
+    }
+
+    /// Leaves what a launcher's folder keeps: the commit, and the runs if it `has_other_authority` than that folder.
+    pub fn for_launcher(mut self, has_other_authority: bool) -> Self {
+        self.runs.retain(|_| has_other_authority);
+        self.forget_machines();
+        self
+    }
+
+    fn forget_machines(&mut self) {
         self.runs.iter_mut().for_each(|run| run.machines.clear());
     }
 
@@ -97,16 +119,18 @@ impl Memory {
             for run in &memory.runs {
                 match all.runs.iter_mut().find(|known| known.id == run.id) {
                     Some(known) => {
-                        if run.floor >= known.floor {
-                            (known.floor, known.lines) = (run.floor, run.lines);
+                        if run.order() >= known.order() {
+                            (known.floor, known.generation, known.lines) =
+                                (run.floor, run.generation, run.lines);
                         }
+                        known.is_copied &= run.is_copied;
                         known.machines.extend(&run.machines);
                     }
                     None => all.runs.push(run.clone()),
                 }
             }
         }
-        all.runs.retain(|run| run.floor >= all.committed);
+        all.runs.retain(|run| run.order() >= all.committed);
         all
     }
 
@@ -124,6 +148,18 @@ impl Memory {
     pub fn run_under(&self, authority: AuthorityKind) -> Option<RunId> {
         let runs = self.runs.iter().filter(|run| run.authority == authority);
         runs.max_by_key(|run| (run.floor, run.id)).map(|run| run.id)
+    }
+
+    /// The generation of a run that has read all these.
+    pub(super) fn generation_of(&self, own: RunId) -> u32 {
+        let least = self.runs.iter().map(|run| run.generation.saturating_add((run.id != own).into()));
+        least.fold(self.committed.1, u32::max)
+    }
+
+    /// The ids that the run has had in stores, each with whether only copies of folders remember it.
+    pub fn ids_in_stores(&self) -> BTreeMap<RunId, bool> {
+        let runs = self.runs.iter().filter(|run| run.authority == AuthorityKind::Store);
+        runs.map(|run| (run.id, run.is_copied)).collect()
     }
 
     /// Whether a commit at this time ends any other run than this one.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
 use warpsim_model::Time;
 
-use crate::HostId;
+use crate::{HostId, timeouts};
 
 /// The one value that etcd holds for a run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,13 @@ pub struct RunState {
     pub manifest: Vec<Vec<HostId>>,
     /// How much longer than usual a lease may last, since answers are slow. The next epoch waits that much longer too.
     pub allowance: Duration,
+}
+
+impl RunState {
+    /// For how long a leader that has just been shut out may still have a lease.
+    pub fn longest_lease(&self) -> Duration {
+        timeouts::ETCD_LEASE + self.allowance.min(timeouts::ETCD_ALLOWANCE)
+    }
 }
 
 /// A change to the [`RunState`].

@@ -9,7 +9,7 @@ use warpsim_model::Time;
 use super::etcd::Etcd;
 use super::store::Store;
 use super::witnesses::Witnesses;
-use super::{AuthorityKind, Holdup, Latest, hosts, take_over};
+use super::{AuthorityKind, Heard, Holdup, Latest, hosts, take_over};
 use crate::HostId;
 use crate::context::Context;
 use crate::host_names::name_some;
@@ -97,9 +97,11 @@ impl Session {
         }
         epoch.floor = epoch.floor.max(latest.time);
         if !matches!(epoch.standing, Standing::MayCommit(known) if known.run == latest.run) {
-            let latest = Latest { time: epoch.floor, ..latest };
+            let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
+            let latest =
+                Latest { time: epoch.floor, generation: heard.memory.generation_of(latest.run), ..latest };
             epoch.standing = Standing::MayResume(latest);
-            self.check_synced(epoch, latest.run, followers, cx)?;
+            self.check_synced(epoch, latest.run, &heard, cx)?;
             epoch.standing = Standing::MayCommit(latest);
         }
         // etcd's answer may come once the epoch has recorded a later checkpoint.
@@ -129,7 +131,7 @@ impl Session {
         let heard = self.witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         heard.unless_taken_over(hosts::check(&heard, cx.config), cx)?;
         // The plan has the records of the members and of the store.
-        let id_only = |run| Latest { run, time: Time::ZERO };
+        let id_only = |run| Latest { run, time: Time::ZERO, generation: 0 };
         let latest = match cx.config.authority {
             AuthorityKind::Etcd => self.etcd.latest(epoch, cx)?,
             AuthorityKind::Store => id_only(self.store.run),
@@ -160,14 +162,7 @@ impl Session {
     }
 
     /// Checks that the run's id is on the members' disks, and on enough of any former hosts file's.
-    fn check_synced(
-        &self,
-        epoch: &Epoch,
-        run: RunId,
-        followers: &Followers,
-        cx: &Context,
-    ) -> Result<(), Holdup> {
-        let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
+    fn check_synced(&self, epoch: &Epoch, run: RunId, heard: &Heard, cx: &Context) -> Result<(), Holdup> {
         let (synced, mut found) =
             (heard.that_have_synced(run), BTreeSet::from_iter(self.store.found.keys().copied()));
         // Only hosts can be told. Any other authority has been read, and that is all that can be done about it.

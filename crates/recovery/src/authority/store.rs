@@ -4,7 +4,7 @@
 //! time in the store, and sees that no later one is marked. The answer is a lease. A leader that finds an earlier mark of another
 //! prints no commit until that one's lease is over. A run that has an etcd as well does the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use warpsim_catalog::{EpochId, RunId};
@@ -24,7 +24,7 @@ pub(crate) struct Store {
     /// The last commit under any name that the disks remember the run to have had.
     pub under_former_names: Time,
     /// The former ids that it has had its host look for.
-    sought: BTreeSet<RunId>,
+    sought: BTreeMap<RunId, bool>,
     /// This leader's name.
     name: u64,
     /// The request that is under way, with the real clock and the running time as it was sent.
@@ -47,12 +47,13 @@ impl Store {
 
     /// The other ids that hosts remember the run to have had, if any is news. The leader's own disk may know of none.
     pub fn names_to_seek(&mut self, followers: &Followers) -> Option<FormerNames> {
-        let (statuses, known) = (followers.values().map(|follower| &follower.status), self.sought.len());
-        let ids =
-            statuses.clone().filter_map(|status| status.knowledge.memory.run_under(AuthorityKind::Store));
-        self.sought.extend(ids.filter(|&id| id != self.run));
+        let (statuses, known) = (followers.values().map(|follower| &follower.status), self.sought.clone());
+        let ids = statuses.clone().flat_map(|status| status.knowledge.memory.ids_in_stores());
+        for (id, is_copied) in ids.filter(|&(id, _)| id != self.run) {
+            *self.sought.entry(id).or_insert(true) &= is_copied;
+        }
         let floor = || statuses.map(|status| status.floor).max().unwrap_or_default();
-        (self.sought.len() > known).then(|| FormerNames { ids: self.sought.clone(), floor: floor() })
+        (self.sought != known).then(|| FormerNames { ids: self.sought.clone(), floor: floor() })
     }
 
     /// The latest time that the store has told of. It may have no record of that commit.

@@ -90,10 +90,11 @@ impl Config {
         !self.takes_over && check(&self.memory, &heard, found, self).is_err()
     }
 
-    /// What such a process is to remember of a commit that it has announced, unless the run has never left its disk.
+    /// What such a process is to remember of a commit before it announces it, unless the run has never left its disk.
     pub fn note_of_commit(&self, run: RunId, floor: Time) -> Option<Note> {
-        let (authority, lines, is_repeated) = (self.authority, self.roster.lines, true);
-        let note = Note { run, authority, floor, lines, is_committed: true, is_repeated, machine: None };
+        let (authority, lines, generation) =
+            (self.authority, self.roster.lines, self.memory.generation_of(run));
+        let note = Note { run, authority, floor, generation, lines, is_committed: true, machine: None };
         (authority != AuthorityKind::Disk || !self.memory.is_empty()).then_some(note)
     }
 }

@@ -63,7 +63,7 @@ impl Voter {
                 floor,
                 lines: config.roster.lines,
                 is_committed,
-                is_repeated: commit == Some(latest.time),
+                generation: latest.generation,
                 machine: self.machine,
             };
             self.knowledge.memory.note(*self.noted.insert(note));

@@ -118,6 +118,20 @@ fn with_a_store_a_host_that_misses_the_whole_run_gets_the_result_from_its_last_c
     assert!(world.publishes_within(40 * SECOND, HostId(2)) && world.last_plan().origin.is_some());
 }
 
+#[test]
+fn with_an_etcd_a_host_that_misses_the_whole_run_gets_the_result_and_one_whose_peers_never_came_gives_up() {
+    for have_others_run in [true, false] {
+        let setup = Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(4) };
+        let mut world = World::new(1, Setup { end: warpsim_model::Time(100), ..setup });
+        hosts([0, 1, 2]).into_iter().filter(|_| have_others_run).for_each(|host| world.boot(host));
+        world.run_for(30 * SECOND);
+        assert!(world.machines.iter().all(|machine| machine.process.is_none()));
+        world.boot(HostId(3));
+        assert_eq!(world.publishes_within(130 * SECOND, HostId(3)), have_others_run, "{:?}", world.failures);
+        assert_eq!(world.failures.is_empty(), have_others_run);
+    }
+}
+
 /// Expected to fail: nobody is left to tell it.
 #[test]
 #[should_panic(expected = "hosts could be reached")]

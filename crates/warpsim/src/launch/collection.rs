@@ -82,6 +82,11 @@ impl Collection {
         found.map_or(Time::ZERO, |found| found.commit.time())
     }
 
+    /// The latest that any host has offered, with or without its files.
+    pub fn last_commit(&self) -> Option<&Commit> {
+        self.offers.values().flat_map(|offer| &offer.commits).max_by_key(|commit| commit.time())
+    }
+
     /// Whether a host has yet to make its offer, or may yet be asked for a file.
     pub fn awaits(&self, host: HostId) -> bool {
         !self.offers.contains_key(&host) || self.has_target()

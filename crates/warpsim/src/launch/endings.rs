@@ -77,6 +77,14 @@ impl Launcher<'_> {
         {
             return Ok(None);
         }
+        // Once etcd has taken a commit, the site may only be changing its passwords.
+        if let Err(error) = &outcome
+            && self.last_commit.is_none()
+            && !self.preemption.wants_checkpoint()
+            && self.refusals.add(host, error, self.listed_hosts().count())
+        {
+            return Err(error.clone());
+        }
         let has_never_committed = self.floor() == Time::ZERO;
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {

@@ -3,9 +3,10 @@
 //! A host is always started again, since the launcher can't tell which faults will pass. Failures only decide when the
 //! whole run is given up, which needs most of the hosts to be beyond hope, or whichever of them leads.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use warpsim_cluster::Error;
+use warpsim_cluster::{ETCD_REFUSAL, Error};
 use warpsim_recovery::HostId;
 
 use super::outage::OUTAGE_TIMEOUT;
@@ -21,6 +22,8 @@ pub(super) const MAX_CRASHES: u32 = 3;
 pub(super) const WELL_AFTER: Duration = Duration::from_secs(180);
 /// How often a host may fail after it seemed well again, with no commit between. That takes [`OUTAGE_TIMEOUT`] at least.
 const MAX_RELAPSES: u64 = OUTAGE_TIMEOUT.as_secs() / WELL_AFTER.as_secs();
+/// So many refusals stand for all hosts, since each takes a change of leader.
+const MAX_REFUSALS: usize = 8;
 
 /// A host's failures. An error or a crash may take any time to come again, so only a commit makes up for them all.
 pub(super) struct Failures {
@@ -88,6 +91,19 @@ impl LeaderFailures {
         self.failures.iter_mut().filter(|it| now > it.latest + WELL_AFTER).for_each(Failures::note_well);
         Failures::add(&mut self.failures, error, false, now);
         self.failures.as_ref().and_then(|failures| failures.hopeless(Some(failures.first)))
+    }
+}
+
+/// The hosts that etcd has refused. A host asks it only when it leads, so that is after work has begun, and one at a time.
+#[derive(Default)]
+pub(super) struct Refusals(BTreeSet<HostId>);
+
+impl Refusals {
+    /// Adds a host if that is its error. Returns whether it is in vain to try the rest of those that are `listed`.
+    pub fn add(&mut self, host: HostId, error: &Error, listed: usize) -> bool {
+        matches!(error, Error::BadInput(why) if why.starts_with(ETCD_REFUSAL))
+            && self.0.insert(host)
+            && self.0.len() >= (listed / 2 + 1).min(MAX_REFUSALS)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::RunId;
+use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
     Folder, LOCK, LauncherId, LaunchersMemory, Settings, last_recorded, remembered_in, saved_name,
     say_if_slow,
@@ -26,9 +26,10 @@ use super::gathered::Gathered;
 use super::holdings::Transfer;
 use super::logins::Logins;
 use super::protocol::{HostConfig, Query, encode};
-use crate::failure::Failure;
+use crate::failure::{Failure, While};
 use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
 use crate::preemption::StopSignals;
+use crate::records::Stores;
 use crate::{directory, display};
 
 /// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
@@ -83,7 +84,7 @@ pub(super) fn find_checkpoint(
     (recalled, lock)
 }
 
-/// Likewise for a run on this machine alone, if that lacks the checkpoint of a launcher's last commit.
+/// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
 pub(crate) fn fetch_last_checkpoint(
     out: &Path,
     settings: &Settings,
@@ -95,9 +96,10 @@ pub(crate) fn fetch_last_checkpoint(
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
     let found = gathered.inherit(true);
+    let sees_all_hosts = Folder::has_all_hosts_of(out, &settings.job, floor);
     drop(slow);
     let here = gathered.sound_time(found.as_ref());
-    if here < floor {
+    if here < floor || !sees_all_hosts {
         signals.catch_interrupt()?;
         let recalled = former.recall(&start, (&gathered, here), floor);
         let stopped = recalled.stopped.iter().map(String::as_str).collect();
@@ -110,6 +112,11 @@ pub(crate) fn fetch_last_checkpoint(
 impl Start<'_> {
     fn records(&self) -> PathBuf {
         directory::of_launcher(self.out).join(saved_name(&self.settings.job))
+    }
+
+    fn record(&self, commit: &Commit) -> Result<(), Failure> {
+        let abridged = Commit::abridged(commit.checkpoint, commit.totals);
+        Stores::in_folder(&self.records())?.record(&abridged).while_("writing")
     }
 
     /// Takes the lock that each launcher of a folder shares while it lives. Returns it with whether no other does.
@@ -222,6 +229,12 @@ impl FormerMachines {
         let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
         let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
         let at_hand = here.max(collection.latest_on(listed));
+        // Its files may be lost, and the next start may not reach these machines.
+        if let Some(last) = collection.last_commit().filter(|last| last.time() > floor)
+            && let Err(why) = start.record(last)
+        {
+            display::warn(&format!("the former machines' last commit was not recorded here ({why})"));
+        }
         recalled.whole = collection.latest_on(self.machines.values());
         if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
             display::warn(&format!("the former machines' checkpoint was not copied here ({why})"));

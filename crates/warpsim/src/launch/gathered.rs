@@ -4,11 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use warpsim_catalog::Commit;
-use warpsim_cluster::{Folder, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, FileId, Store, own};
+use warpsim_store::{DataFile, FileId};
 
 use super::collection::Collection;
 use super::holdings::{Holdings, Transfer};
@@ -114,16 +113,5 @@ impl Intake {
     /// Completes a checkpoint whose files have all come.
     pub fn record(&self, commit: &Commit) -> Result<(), Failure> {
         self.place.record(commit).while_("writing")
-    }
-}
-
-/// Gives a run on this machine alone what a launcher has gathered here. If that fails, it is only computed again.
-pub(crate) fn link_gathered_checkpoint(out: &Path, job: &Job) {
-    let folder = directory::gathered(out, job);
-    if Store::has_record(&folder)
-        && own::require(&folder, 1).is_ok()
-        && let Ok(host) = Folder::make(out, HostId(0))
-    {
-        _ = Store::link_files(&folder, &host.join(saved_name(job)));
     }
 }

@@ -46,11 +46,12 @@ impl Offer {
         for place in places {
             let mut states = place.listing().unwrap_or_default();
             states.retain(|file| file.checkpoint.time >= from);
-            let checkpoints = BTreeSet::from_iter(states.iter().map(|file| file.checkpoint));
+            let last = place.last_commit().ok().flatten();
+            let mut checkpoints = BTreeSet::from_iter(states.iter().map(|file| file.checkpoint));
+            checkpoints.extend(last.filter(|last| last.time >= from));
             offer.commits.extend(checkpoints.into_iter().filter_map(|id| place.commit(id).ok()));
             offer.files.extend(states.into_iter().map(FileId::Checkpoint));
             offer.files.extend(place.pieces().into_iter().flatten().map(FileId::Piece));
-            let last = place.last_commit().ok().flatten();
             offer.recorded = offer.recorded.max(last.map_or(Time::ZERO, |last| last.time));
         }
         offer

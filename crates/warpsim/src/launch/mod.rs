@@ -53,12 +53,11 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use collection::Collection;
-use failures::LeaderFailures;
+use failures::{LeaderFailures, Refusals};
 pub(crate) use fleet::{Fleet, has_launched};
 pub(crate) use former_machines::fetch_last_checkpoint;
 use former_machines::{Recalled, find_checkpoint};
 use gathered::Gathered;
-pub(crate) use gathered::link_gathered_checkpoint;
 pub(crate) use host_side::run_host;
 use hosts_file::HostsFile;
 use leftovers::Leftovers;
@@ -74,7 +73,8 @@ use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{
-    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
+    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_copied, note_first_launch,
+    saved_name,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
@@ -130,6 +130,7 @@ struct Launcher<'a> {
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
     leader_failures: LeaderFailures,
+    refusals: Refusals,
     outage: OutageTimer,
     waits: Waits,
     /// What hosts have said they have used, until it is put in the next host's configuration.
@@ -163,8 +164,10 @@ pub(crate) fn run(
     let id = found.unwrap_or_else(|| LauncherId::draw(out));
     let mut config = host_config(&fleet, settings, out, id)?;
     if found.is_none() && !fleet.is_local() {
-        let written = id.renew(out, "", Time::ZERO);
-        written.while_(format_args!("writing in {}", directory::of_launcher(out).display()))?;
+        let folder = directory::of_launcher(out);
+        let noted = note_copied(&folder, &saved_name(&config.settings.job));
+        let written = noted.and_then(|()| id.renew(out, "", Time::ZERO));
+        written.while_(format_args!("writing in {}", folder.display()))?;
     }
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
@@ -302,6 +305,7 @@ impl<'a> Launcher<'a> {
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             leader_failures: LeaderFailures::default(),
+            refusals: Refusals::default(),
             outage: OutageTimer::default(),
             waits: Waits::default(),
             processor_times: ProcessorTimes::new(),

@@ -58,15 +58,15 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
     Ok(records::runtime()?.block_on(settings.try_services())?)
 }
 
-/// Stops the run's hosts, and opens their checkpoints. A machine that another run has taken over is left alone.
+/// Stops the run's hosts, and opens their checkpoints. Hosts that have another id are another start's, which has taken the machine
+/// over. They are left running, but their commits count like any others.
 fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> Result<Vec<Stores>, Failure> {
     directory::require_own(out, &[directory::HOSTS])?;
     let (folders, mut memory) = (Folder::all(out).while_("listing the hosts' folders")?, Memory::default());
     folders.iter().for_each(|(_, folder)| memory.merge(&remembered_in(folder, name)));
-    if memory.run_under(authority) != Some(run) {
-        return Ok(Vec::new());
+    if memory.run_under(authority) == Some(run) {
+        stop_other_launches(out, &Secret::generate());
     }
-    stop_other_launches(out, &Secret::generate());
     let places = folders.iter().map(|(_, folder)| folder.join(name)).filter(|place| place.exists());
     Ok(places.filter_map(|place| Stores::in_folder(&place).ok()).collect())
 }

@@ -98,7 +98,7 @@ impl Recorder {
             }
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
             noted.extend(to_note.try_iter());
-            memory.update(has_other_authority.then_some(&noted)).map_err(|error| error.to_string())?;
+            memory.update(&noted, has_other_authority).map_err(|error| error.to_string())?;
             noted.clear();
             roster = new_rosters.try_iter().last().or(roster.take());
             if let Some(text) = &roster {

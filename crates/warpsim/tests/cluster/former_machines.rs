@@ -334,12 +334,30 @@ fn a_run_whose_launcher_was_killed_in_slurm_resumes_without_its_nodes() {
     assert!(!site.has_recomputed(), "it computes again");
 }
 
-/// Expected to fail: of two authorities with the same last commit, the launcher can't tell which came later.
 #[test]
-#[should_panic(expected = "the flag is needed again")]
 fn a_launchers_take_over_at_the_last_commit_is_used_up() {
-    assert!(has_root(), "without root, take it that the flag is needed again");
-    let mut site = Site::new(Wiring::loopback(3));
+    commits_after_a_take_over_at_the_last_commit(launch_on_own_disks);
+}
+
+#[test]
+fn a_launchers_take_over_holds_on_other_machines() {
+    commits_after_a_take_over_at_the_last_commit(|site| {
+        list(site, 3..6);
+        launch_on_own_disks(site);
+    });
+}
+
+#[test]
+fn a_launchers_take_over_holds_for_a_run_on_its_own_machine() {
+    commits_after_a_take_over_at_the_last_commit(|site| site.run(&["--workers", "1"]));
+}
+
+fn commits_after_a_take_over_at_the_last_commit(start: fn(&mut Site)) {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(6));
+    list(&site, 0..3);
     site.checkpoint_every = "1h";
     site.run(&["--workers", "1", "--until", "20us", "--store", site.path("store").to_str().unwrap()]);
     assert_eq!(site.await_exit(0), Some(0));
@@ -347,10 +365,74 @@ fn a_launchers_take_over_at_the_last_commit_is_used_up() {
     site.flags = "--take-over --until 20us".into();
     launch_on_own_disks(&mut site);
     assert_eq!(site.await_exit(0), Some(0));
-    site.flags.clear();
-    launch_on_own_disks(&mut site);
+    site.flags = "--until 30us".into();
+    start(&mut site);
     site.wait_until("it commits", |site| {
         assert!(!site.stderr().contains("is found again"), "the flag is needed again");
         (site.committed() > committed).then_some(())
     });
+}
+
+/// Hosts that are started by hand take the run over on the first three machines, and commit more.
+fn taken_over_by_hand() -> Site {
+    let mut site = gathered_from_three_of(6);
+    site.flags = "--take-over".into();
+    for host in 0..3 {
+        site.spawn(site.host_command(host), site.path(&format!("disk-of-{}", site.wiring.address(host))));
+    }
+    (0..3).for_each(|_| site.await_commit());
+    site.flags.clear();
+    site
+}
+
+fn assert_no_line_goes_back(site: &mut Site, start: impl FnOnce(&mut Site)) {
+    let (committed, earlier) = (site.committed(), site.lines_by(0).len());
+    start(site);
+    let first = site.wait_until("it names a time", |site| {
+        site.lines_by(0).split_off(earlier).into_iter().find(|line| line["time_ps"].is_u64())
+    });
+    assert!(first["time_ps"].as_u64() >= Some(committed), "{first} after a commit at {committed}");
+}
+
+#[test]
+fn former_machines_that_another_start_has_taken_over_tell_their_last_commit_and_keep_running() {
+    if !has_root() {
+        return;
+    }
+    let starts: [fn(&mut Site); 2] = [launch_on_own_disks, |site| site.run(&["--workers", "1"])];
+    for start in starts {
+        let mut site = taken_over_by_hand();
+        list(&site, 3..6);
+        assert_no_line_goes_back(&mut site, start);
+        site.kill(0);
+        site.await_commit();
+    }
+}
+
+#[test]
+fn a_run_on_the_launchers_machine_heeds_a_commit_of_which_the_former_machines_have_only_the_record() {
+    if !has_root() {
+        return;
+    }
+    for engine in ["--sequential", "--workers=1", "--hosts=2"] {
+        let mut site = taken_over_by_hand();
+        site.cut_power();
+        shell(&format!("rm {:?}*/hosts/*/*/checkpoints/*", site.path("disk-of-")));
+        assert_no_line_goes_back(&mut site, |site| site.run(&[engine, "--until", "20us"]));
+        assert_eq!(site.await_exit(0), Some(0));
+        site.run(&[engine, "--until", "20us"]);
+        assert_eq!(site.await_exit(0), Some(0));
+        assert_eq!(site.stderr().matches("logging in to the machines").count(), 1, "{engine}");
+    }
+}
+
+#[test]
+fn a_host_that_is_started_by_hand_uses_what_a_launcher_has_gathered_on_its_machine() {
+    if !has_root() {
+        return;
+    }
+    let mut site = gathered_from_three_of(3);
+    site.start_all();
+    assert!(!site.has_recomputed());
+    site.finish();
 }

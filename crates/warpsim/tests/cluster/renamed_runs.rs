@@ -14,6 +14,14 @@ fn run(site: &mut Site, machine: usize, flags: &str) -> Option<i32> {
     site.await_exit(machine)
 }
 
+/// Likewise for a lone host that is started by hand.
+fn by_hand(site: &mut Site, machine: usize, flags: &str) -> Option<i32> {
+    let mut command = site.host_command(0);
+    command.args(flags.split(' ')).arg("--store").arg(site.path("store"));
+    site.spawn(command, site.disk(machine));
+    site.await_exit(machine)
+}
+
 #[test]
 fn an_old_copy_of_a_folder_prints_nothing_below_the_last_commit_under_its_former_name() {
     let mut site = Site::new(Wiring::loopback(1));
@@ -99,12 +107,6 @@ fn a_run_that_has_lost_its_disk_leaves_only_two_checkpoints_in_the_store() {
 
 #[test]
 fn a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_takes_no_commit_back() {
-    fn by_hand(site: &mut Site, machine: usize, flags: &str) -> Option<i32> {
-        let mut command = site.host_command(0);
-        command.args(flags.split(' ')).arg("--store").arg(site.path("store"));
-        site.spawn(command, site.disk(machine));
-        site.await_exit(machine)
-    }
     for [former, next] in [[by_hand, run], [run, by_hand]] {
         let mut site = Site::new(Wiring::loopback(1));
         let (out, old) = (site.disk(0), site.path("old"));
@@ -130,4 +132,60 @@ fn a_copy_leaves_its_originals_last_commit_alone_though_the_run_was_once_started
     shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
     assert_eq!(run(&mut site, 1, "--until 40us"), Some(0));
     assert_eq!(run(&mut site, 0, "--until 30us"), Some(0));
+}
+
+#[test]
+fn a_host_that_is_started_by_hand_again_takes_back_no_commit_of_the_runs_second_path() {
+    for (change, first) in [("mv", 0), ("cp -a", 1)] {
+        let mut site = Site::new(Wiring::loopback(1));
+        assert_eq!(by_hand(&mut site, 0, "--until 10us"), Some(0));
+        shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(2)));
+        for (machine, until) in [(first, "--until 20us"), (1 - first, "--until 40us")] {
+            if machine == 1 {
+                shell(&format!("{change} {:?} {:?}", site.disk(0), site.disk(1)));
+            }
+            assert_eq!(run(&mut site, machine, until), Some(0));
+        }
+        assert_eq!(by_hand(&mut site, 2, "--until 30us"), Some(2), "it goes back after {change}");
+    }
+}
+
+#[test]
+fn a_launchers_folder_shares_the_commits_of_hosts_started_by_hand_if_it_is_moved_but_not_if_it_is_copied() {
+    if !crate::site::has_root() {
+        return;
+    }
+    for (change, status) in [("mv", 2), ("cp -a", 0)] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let launch = |site: &mut Site, machine, until| {
+            // The host has an empty disk each time.
+            let login = format!(
+                "unshare --mount sh -c 'mount -t tmpfs disk $0; exec \"$@\"' {:?}",
+                site.disk(machine)
+            );
+            let mut command = std::process::Command::new(crate::site::WARPSIM);
+            command.args([
+                "run",
+                crate::site::SCENARIO,
+                "--workers",
+                "1",
+                "--until",
+                until,
+                "--launch",
+                &login,
+            ]);
+            command.arg("--store").arg(site.path("store")).arg("--hosts").arg(site.path("hosts"));
+            site.spawn(command, site.disk(machine));
+            assert_eq!(site.await_exit(machine), Some(0));
+        };
+        assert_eq!(by_hand(&mut site, 0, "--until 10us"), Some(0));
+        launch(&mut site, 0, "20us");
+        shell(&format!(
+            "cd {:?}; mkdir machine2; mv machine0/hosts machine2; cp machine0/job.json machine2",
+            site.path("")
+        ));
+        shell(&format!("{change} {:?} {:?}", site.disk(0), site.disk(1)));
+        launch(&mut site, 1, "40us");
+        assert_eq!(by_hand(&mut site, 2, "--until 30us"), Some(status), "after {change}");
+    }
 }

@@ -47,6 +47,12 @@ impl Etcd {
         }
     }
 
+    fn allow_only_reading(&self, site: &mut Site) {
+        self.enable_authentication(site, &[]);
+        let etcdctl = format!("etcdctl --endpoints {} --user root:secret", self.1);
+        shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
+    }
+
     fn stop(mut self) {
         self.0.kill().and(self.0.wait()).unwrap();
     }
@@ -154,15 +160,52 @@ fn followers_wait_out_a_refusal_that_comes_after_the_first_commit() {
 }
 
 #[test]
+fn a_launch_ends_if_its_etcd_may_only_be_read_or_its_password_is_wrong() {
+    for (hosts, password, cause) in [
+        (1, "secret", "permission denied"),
+        (7, "secret", "permission denied"),
+        (3, "wrong", "invalid user ID"),
+    ] {
+        let mut site = Site::new(Wiring::loopback(hosts));
+        let etcd = Etcd::start(&mut site, "http", "");
+        etcd.allow_only_reading(&mut site);
+        launch(&mut site, "3", &format!("export ETCDCTL_USER=alice:{password};"));
+        let launcher = site.pid(0);
+        let has_ended = site.wait_until("it ends, or its hosts have failed again and again", |site| {
+            let has_ended = site.alive().iter().all(|(pid, _)| *pid != launcher);
+            (has_ended || site.stderr().matches("can't use --etcd").count() > 3 * hosts).then_some(has_ended)
+        });
+        etcd.stop();
+        assert!(has_ended, "it keeps starting its hosts");
+        assert!(site.await_exit(0) == Some(2) && site.stderr().contains(cause));
+        site.assert_no_process_is_left();
+    }
+}
+
+#[test]
+fn a_launch_commits_though_etcd_refuses_its_first_hosts() {
+    let mut site = Site::new(Wiring::loopback(5));
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    let refused = [0, 1].map(|host| site.wiring.address(host)).join("|");
+    launch(
+        &mut site,
+        "5",
+        &format!("case $machine in {refused}) ;; *) export ETCDCTL_USER=alice:secret;; esac;"),
+    );
+    site.await_commit();
+    etcd.stop();
+    site.finish();
+}
+
+#[test]
 fn overwriting_removes_nothing_if_etcd_may_only_be_read() {
     let mut site = Site::new(Wiring::loopback(1));
     site.run(&["--workers", "1", "--until", "10us"]);
     assert_eq!(site.await_exit(0), Some(0));
     let job = fs::read(site.disk(0).join("job.json")).unwrap();
     let etcd = Etcd::start(&mut site, "http", "");
-    etcd.enable_authentication(&mut site, &[]);
-    let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
-    shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
+    etcd.allow_only_reading(&mut site);
     let mut command = Command::new(WARPSIM);
     command.args(["run", SCENARIO, "--workers", "1", "--set", "seed=99", "--overwrite"]);
     command.env("ETCDCTL_USER", "alice:secret");
@@ -192,21 +235,11 @@ fn a_launch_with_overwrite_that_fails_before_its_first_commit_leaves_the_old_run
     let disks = [&disks[..], &[site.disk(0)]].concat();
     let jobs = || Vec::from_iter(disks.iter().map(|disk| fs::read(disk.join("job.json")).ok()));
     let (before, etcd) = (jobs(), Etcd::start(&mut site, "http", ""));
-    etcd.enable_authentication(&mut site, &[]);
-    let etcdctl = format!("etcdctl --endpoints {} --user root:secret", etcd.1);
-    shell(&format!("{etcdctl} role grant-permission runs --prefix read /warpsim/"));
+    etcd.allow_only_reading(&mut site);
     site.flags += " --set seed=99 --overwrite";
-    site.skip_lines();
-    crate::launcher::launch(&mut site, "3", &prelude);
-    site.wait_until("a leader is refused", |site| site.stderr().contains("permission denied").then_some(()));
-    let launcher = site.pid(0);
-    site.await_line("started", |_| true);
-    crate::site::signal(&launcher, rustix::process::Signal::INT);
-    site.wait_until("it is stopping", |site| site.stderr().contains("Press Ctrl-C again").then_some(()));
-    crate::site::signal(&launcher, rustix::process::Signal::INT);
-    let status = site.await_exit(0);
+    let status = launch(&mut site);
     etcd.stop();
-    assert_eq!(status, Some(1));
+    assert!(status == Some(2) && site.stderr().contains("permission denied"));
     assert!(jobs() == before, "the old run is gone");
     site.flags = "--until 20us".into();
     assert_eq!(launch(&mut site), Some(0));

@@ -3,6 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::desk::{Desk, Finished};
+use crate::failing_writes::call_with_fault;
 
 /// Sends a signal to a sequential run that would take hours. Returns it and the time that it says it has saved.
 fn interrupt(desk: &Desk, signal: Signal, flags: &str) -> (Finished, u64) {
@@ -184,9 +185,7 @@ fn a_sequential_run_announces_nothing_below_a_part_of_the_store_that_shares_its_
     assert_eq!(commits_at_a_signal(&desk, "out"), [0u64; 0]);
 }
 
-/// Expected to fail: it looks for the id that its folder remembers only under its present name.
 #[test]
-#[should_panic(expected = "it is silent")]
 fn a_sequential_run_with_a_store_commits_after_a_move() {
     let desk = Desk::new();
     interrupt(&desk, Signal::TERM, "--store store");
@@ -194,9 +193,53 @@ fn a_sequential_run_with_a_store_commits_after_a_move() {
     assert!(!commits_at_a_signal(&desk, "moved").is_empty(), "it is silent");
 }
 
-/// Expected to fail: the launcher's folder still remembers the store, until there is a later commit.
 #[test]
-#[should_panic(expected = "it is needed again")]
+fn a_sequential_run_that_has_been_moved_announces_nothing_below_its_former_part_of_the_store() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "--store store");
+    desk.shell("mv out moved; cd store/*/*/*/commits; touch 9000000000000-1");
+    assert_eq!(commits_at_a_signal(&desk, "moved"), [0u64; 0]);
+}
+
+#[test]
+fn a_sequential_run_commits_after_a_host_that_was_started_by_hand_which_then_takes_nothing_back() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    let by_hand = |out: &str| {
+        let flags = format!("--hosts hosts.txt --index 0 --workers 1 --store store --until 1ps --out {out}");
+        desk.call(&format!("host design.toml {ENDLESS} {flags}"))
+    };
+    by_hand("out").ends_with(0, "");
+    desk.shell("cp -a out old");
+    assert!(!commits_at_a_signal(&desk, "out").is_empty(), "it is silent");
+    by_hand("old").ends_with(2, "--until");
+}
+
+#[test]
+fn a_sequential_run_prints_no_commit_that_its_folder_could_not_remember() {
+    let desk = crate::failing_writes::desk();
+    desk.run("--workers 1 --store store --out out --until 10us");
+    let arguments = "run design.toml --json --sequential --take-over --out out --until 20us";
+    let run = call_with_fault(&desk, arguments, ("sync", "authority.json"), 1).unwrap();
+    assert_eq!(run.ends_with(1, "").times("commit"), [0u64; 0]);
+}
+
+#[test]
+fn a_store_that_is_given_again_at_the_same_commit_is_missed_again() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    for _ in 0..2 {
+        desk.run("--hosts hosts.txt --launch env --workers 1 --store store --out out --until 10us");
+        for (flag, commits) in [("", &[][..]), ("--take-over", &[10]), ("", &[10])] {
+            assert_eq!(
+                desk.run(&format!("--sequential {flag} --out out --until 10us")).times("commit"),
+                commits
+            );
+        }
+    }
+}
+
+#[test]
 fn a_sequential_run_that_repeats_a_launchers_last_commit_uses_take_over_up() {
     let desk = Desk::new();
     desk.write("hosts.txt", "127.0.0.1\n");

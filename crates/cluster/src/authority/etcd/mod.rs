@@ -14,7 +14,7 @@ use grpc::{Answer, Connection};
 use site::Site;
 use warpsim_recovery::{Proposal, RunState, timeouts};
 
-use crate::{Error, Settings, build_hash};
+use crate::{ETCD_REFUSAL, Error, Settings, build_hash};
 
 /// What etcd and TLS say of credentials that they won't take, and what is then to be checked.
 const REFUSALS: [(&str, &str); 8] = [
@@ -71,7 +71,7 @@ impl Etcd {
         let why = answer.as_ref().err().map_or("", String::as_str);
         match REFUSALS.iter().find(|(words, _)| is_new && why.contains(words)) {
             Some((_, what)) if self.refusals.fetch_add(1, Relaxed) >= self.site.urls.len() => {
-                return Err(Error::BadInput(format!("can't use --etcd; check {what}: {why}")));
+                return Err(Error::BadInput(format!("{ETCD_REFUSAL} {what}: {why}")));
             }
             Some(_) => {}
             None => self.refusals.store(0, Relaxed),
