@@ -9,8 +9,19 @@
 
 **Cost.** Results move once, as by another seed, for graphs with unequal latencies between routers, or whose endpoints don't count from 0 without gaps. The latter pay two look-ups for each hash, which was not timed.
 
-## Not fixed
+## A very short unused link
 
-With unused links of 5 and 300 ns among its choices, the law still broke for one seed of 103. Probably two events of one picosecond changed places, since the engine breaks such ties by the senders' LPs.
-A fix would need keys that go by another number than the LP's, or a layout that ignores latencies and so loses its lookahead. Neither was tried.
-The expected failure is `an_unused_link_that_is_the_shortest_breaks_no_tie_another_way`.
+With unused links of 5 and 300 ns among its choices, the law still broke for 22 seeds of 1,500. There were two causes.
+
+| cause | fix |
+| --- | --- |
+| Events of one picosecond went by their senders' LPs, and the short link gave the switches other LPs. That mattered for flits and for reductions. | A model may give a `TieOrder`, and a graph gives the order that it would have with equal latencies. An LP's own events and its packets then come first, and the others follow by their senders' places in that order. |
+| Under `rccc`, a receiver stopped granting when a connection's closing notice came. How soon that comes follows from the network's shortest link. | It stops once the connection's own idle path would have brought the notice. |
+
+The law now holds for 3,000 seeds. A layout that ignores latencies was not tried, since it would lose its lookahead.
+
+**Tests.** `an_unused_link_that_is_the_shortest_breaks_no_tie_another_way`, and `a_link_that_no_packet_takes_changes_nothing_whatever_its_rate_and_length`, whose seed 461 has the second cause.
+
+**Cost.** Every graph's digest moves, and its figures can move as by another seed. Figures under `rccc` can move a little, and each of its connections has one more event. Each send that is no packet or credit has one more branch, which was not timed.
+
+**Left.** By a reading of the code, the notices between a job's ranks and those of lost packets also take a time that follows from the shortest link. The law has neither, and no case was built.

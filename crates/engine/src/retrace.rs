@@ -106,7 +106,8 @@ pub fn events_before<M: Model>(model: &M, bug: &Diagnostic, progress: OnProgress
         last = event.and_then(|event| pending.remove(&event.key)).and_then(Ancestor::pruned);
         recent.extend(event.filter(|event| Some(event.to) == failed_lp).copied());
         recent.drain(..recent.len().saturating_sub(RECENT));
-        let identity = |sent: &Envelope<M::Event>| hasher.hash_one((sent.key.owner(), sent.to, sent.event));
+        let identity =
+            |sent: &Envelope<M::Event>| hasher.hash_one((sent.key.owner(model), sent.to, sent.event));
         let mut copies = HashMap::<u64, usize>::new();
         sends.iter().for_each(|sent| *copies.entry(identity(sent)).or_default() += 1);
         for sent in sends {

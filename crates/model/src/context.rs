@@ -108,7 +108,7 @@ impl<M: Model> Context<'_, M> {
     /// Whether this LP sent the event to itself. It is quicker than asking for the [sender](Self::sender).
     #[inline(always)]
     pub fn is_own(&self) -> bool {
-        !self.key.is_on_link() && self.key.owner() == self.me
+        !self.key.is_on_link() && self.key.owner(self.model) == self.me
     }
 
     /// This LP's own random numbers.
@@ -232,9 +232,11 @@ impl<M: Model> Context<'_, M> {
         event: impl FnOnce() -> M::Event,
         is_routine: bool,
     ) {
-        let (quantum, count) = (&mut self.effects.quantum, self.counters.issued);
+        let count = self.counters.issued;
         self.counters.issued = count + 1;
         let key = Key::routine(Time(self.key.time().0.wrapping_add(delay.0)), self.me, count);
+        let key = self.in_tie_order(key, to);
+        let quantum = &mut self.effects.quantum;
         let list = if is_routine && Key::is_routine(count) {
             let list = quantum.list_for((to, stage), key.time());
             select_unpredictable(key.time() < quantum.filed_before, list, UNFILED)
@@ -248,6 +250,18 @@ impl<M: Model> Context<'_, M> {
         }
     }
 
+    /// The `key` of an event that it sends `to` an LP, as the model would have it.
+    #[inline(always)]
+    fn in_tie_order(&self, key: Key, to: LpId) -> Key {
+        match self.model.tie_order() {
+            None => key,
+            Some(order) => {
+                std::hint::cold_path();
+                key.in_order(order, [self.me, to], self.key)
+            }
+        }
+    }
+
     /// Follows a write that has filled a page, or that was not routine.
     #[inline(never)]
     fn follow_up(&mut self, list: usize) {
@@ -257,7 +271,11 @@ impl<M: Model> Context<'_, M> {
         let delay = Time(key.time().0.wrapping_sub(self.now().0));
         let is_right =
             delay.0 as i64 > 0 && self.now().0 as i64 >= 0 && Key::is_routine(self.counters.issued);
-        let key = if is_right { key } else { self.counters.last_key(self.key, delay, self.me) };
+        let key = if is_right {
+            key
+        } else {
+            self.in_tie_order(self.counters.last_key(self.key, delay, self.me), to)
+        };
         self.effects.send(self.now(), Envelope { key, to, event });
     }
 
@@ -266,6 +284,7 @@ impl<M: Model> Context<'_, M> {
     /// very run that it would have been without it.
     pub fn plan(&mut self, delay: Time, event: M::Event) {
         let key = self.counters.issue_planned_key(self.key, delay, self.me);
+        let key = self.in_tie_order(key, self.me);
         self.effects.send(self.now(), Envelope { key, to: self.me, event });
     }
 
@@ -275,7 +294,7 @@ impl<M: Model> Context<'_, M> {
     /// [`Model::start`] may use numbers in any order. A handler's must be above all that its LP has used, since nothing
     /// else could show that no two events have one key. The run halts if it is not, or if two events would have one key.
     pub fn plan_numbered(&mut self, number: u32, delay: Time, event: M::Event) {
-        let key = self.key.numbered_successor(delay, self.me, number);
+        let key = self.in_tie_order(self.key.numbered_successor(delay, self.me, number), self.me);
         let is_new_in_start =
             || self.key == Key::ZERO && self.effects.sends.iter().all(|sent| sent.key != key);
         assert!(

@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Credit, Header, Impossible, Model, PORTS, Packed, Portable, Time};
+use crate::{Credit, Header, Impossible, Model, PORTS, Packed, Portable, TieOrder, Time};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(
@@ -122,6 +122,9 @@ const KIND_SHIFT: u32 = COUNT_BITS - 4;
 ///
 /// Those have their receiver in place of their sender. Its credits come before its packets, and the packets of one
 /// instant come by their ports, in an order that is shuffled too.
+///
+/// In a model that has a [`TieOrder`], only keys that are made from their receiver have no depth. All others have their
+/// sender's place in that order, and not its id. So the order of one LP's events depends on no LP's id.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Key {
     time: u64,
@@ -175,13 +178,33 @@ impl Key {
             Time::overflow();
         }
         if delay == Time::ZERO {
-            depth += (self.order >> DEPTH_SHIFT) + 1;
+            depth += self.depth() + 1;
         }
         if depth > MAX_DEPTH {
             too_deep(delay);
         }
         let rank = u64::from(sender.0 ^ shuffle(time));
         Key { time, order: depth << DEPTH_SHIFT | rank << COUNT_BITS | number }
+    }
+
+    /// What this key becomes under a tie `order`, if its event goes from `sender` `to` an LP, and has this `cause`.
+    #[inline]
+    pub(crate) fn in_order(self, order: &TieOrder, [sender, to]: [LpId; 2], cause: Key) -> Key {
+        if sender == to && self.depth() == 0 {
+            return self;
+        }
+        // Of a chain of events that take no time, only the first has to make room for the added level.
+        let depth = self.depth() + u64::from(self.time != cause.time || cause.depth() == 0);
+        if depth > MAX_DEPTH {
+            too_deep(self.time() - cause.time());
+        }
+        let rank = u64::from(order.place_of(sender) ^ shuffle(self.time));
+        Key { order: depth << DEPTH_SHIFT | rank << COUNT_BITS | (self.order % (1 << COUNT_BITS)), ..self }
+    }
+
+    #[inline(always)]
+    const fn depth(self) -> u64 {
+        self.order >> DEPTH_SHIFT
     }
 
     /// The key of a packet that comes to a port.
@@ -240,7 +263,7 @@ impl Key {
     /// Whether few more events can follow from this one in no time.
     #[inline(always)]
     pub(crate) fn is_nearly_too_deep(self) -> bool {
-        self.order >> DEPTH_SHIFT >= NEARLY_MAX_DEPTH
+        self.depth() >= NEARLY_MAX_DEPTH
     }
 
     /// When the event happens.
@@ -252,12 +275,20 @@ impl Key {
     /// Who sent the event.
     #[inline]
     pub fn sender(self, model: &impl Model) -> LpId {
-        self.port().map_or(self.owner(), |port| model.far_end(self.owner(), port))
+        let owner = self.owner(model);
+        self.port().map_or(owner, |port| model.far_end(owner, port))
     }
 
     /// The LP that the key is made from: the event's receiver if it is [on a link](Self::is_on_link), and else its sender.
-    #[inline]
-    pub const fn owner(self) -> LpId {
+    #[inline(always)]
+    pub fn owner(self, model: &impl Model) -> LpId {
+        let order = if self.depth() == 0 { None } else { model.tie_order() };
+        order.map_or(self.maker(), |order| order.lp_at(self.maker().0))
+    }
+
+    /// The number that it has for its [owner](Self::owner).
+    #[inline(always)]
+    const fn maker(self) -> LpId {
         LpId(((self.order >> COUNT_BITS) as u32 % LpId::LIMIT) ^ shuffle(self.time))
     }
 
@@ -379,7 +410,7 @@ mod tests {
         for sender in 0..1000 {
             let effect = cause.successor(Time::ZERO, LpId(sender), 0);
             assert!(effect > cause);
-            assert_eq!((effect.time(), effect.owner()), (Time(7), LpId(sender)));
+            assert_eq!((effect.time(), effect.maker()), (Time(7), LpId(sender)));
         }
     }
 
@@ -412,9 +443,31 @@ mod tests {
                 credits.into_iter().chain([Key::of_packet(time, to, port)]).map(move |key| (key, Some(port)))
             });
             for (key, port) in on_links.chain(others.map(|key| (key, None))) {
-                assert_eq!((key.owner(), key.port(), Key::from_plain(key.to_plain())), (to, port, key));
+                assert_eq!((key.maker(), key.port(), Key::from_plain(key.to_plain())), (to, port, key));
                 assert!(keys.insert(key));
             }
+        }
+    }
+
+    #[test]
+    fn a_tie_order_sorts_an_lps_events_alike_whatever_the_ids_and_puts_those_of_no_delay_last() {
+        for time in (1..200).map(Time) {
+            let [one, other] = [[0, 1, 2], [2, 0, 1]].map(|places| {
+                let order = TieOrder::new(places.into());
+                let [me, near, far] = [0, 1, 2].map(|place| order.lp_at(place));
+                let packet = Key::of_packet(time, me, 0);
+                let mut keys = vec![packet];
+                for (cause, delay, count) in [(Key::ZERO, time, 0), (packet, Time::ZERO, 1)] {
+                    let key =
+                        |sender| cause.successor(delay, sender, count).in_order(&order, [sender, me], cause);
+                    keys.extend([me, near, far].map(key));
+                }
+                let mut turns = Vec::from_iter(0..keys.len());
+                turns.sort_by_key(|&event| keys[event]);
+                turns
+            });
+            assert_eq!(one, other);
+            assert!(one[..4].iter().all(|&event| event < 4), "{one:?}");
         }
     }
 

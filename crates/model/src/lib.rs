@@ -132,6 +132,7 @@ mod schema;
 mod snapshot;
 mod statistics;
 mod table;
+mod tie_order;
 mod units;
 mod wires;
 
@@ -158,6 +159,7 @@ pub use statistics::{
     Set, Statistics, Sum, Total, Upcoming,
 };
 pub use table::{Cell, Column, Table, TableId};
+pub use tie_order::TieOrder;
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
 pub use wires::batch::{Batch, Lanes};

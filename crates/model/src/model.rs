@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Change, Context, Credits, Divergence, Event, Hops, Impossible, Layers, LpId, Output, Portable,
-    Statistics, Summary, Table, Time, Total, Visits,
+    Statistics, Summary, Table, TieOrder, Time, Total, Visits,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -28,6 +28,13 @@ pub trait Model: Sized + Send + Sync + 'static {
 
     /// All the LPs, in order, as segments between which the model may be cut.
     fn layout(&self) -> Vec<Segment>;
+
+    /// Events that come to an LP at one time take an order that goes by their senders' ids. A model that chooses its
+    /// [layout](Self::layout) by something that should not change its result gives other numbers here, always the same.
+    #[inline(always)]
+    fn tie_order(&self) -> Option<&TieOrder> {
+        None
+    }
 
     /// Builds the LP `cx.me()` at time zero, and sends its first events.
     fn start(&self, cx: &mut Context<Self>) -> Self::Lp;

@@ -148,6 +148,7 @@ impl Link {
 
 /// Checks the entries that a link receives, and puts them in the mail.
 pub(super) struct Inbound<'a, M: Model> {
+    pub model: &'a M,
     pub link_task: usize,
     pub plan: &'a RoundPlan,
     pub output: &'a mut RoundOutput<M>,
@@ -159,7 +160,8 @@ impl<M: Model> Inbound<'_, M> {
         let (Envelope { key, to, .. }, routes, output) =
             (entry.address(), &self.plan.routes, &mut *self.output);
         let task = routes.exists(to).then(|| routes.task_of(to));
-        let is_foreign = if key.is_on_link() { key.owner() == to } else { !routes.is_here(key.owner()) };
+        let owner = key.owner(self.model);
+        let is_foreign = if key.is_on_link() { owner == to } else { !routes.is_here(owner) };
         let task = task.filter(|&task| task != self.link_task && is_foreign);
         let task = task.ok_or(Malformed::Route(key))?;
         let mailbox = output.mail.to(task, routes);

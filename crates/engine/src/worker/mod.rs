@@ -258,7 +258,7 @@ impl<'p, M: Model> Worker<'p, M> {
                     link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
                         as u64;
                 let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
-                let inbound = Inbound { link_task: *task, plan, output };
+                let inbound = Inbound { model, link_task: *task, plan, output };
                 link.import(inbound, &mut self.coders, transport)?;
                 output.first_imported = output.report.floor;
                 output.report.floor = floor.min(output.first_imported);

@@ -48,6 +48,8 @@ pub enum Signal {
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
     /// What a switch has added to one of this endpoint's packets.
     Telemetry(Record),
+    /// A receiver stops granting to a connection that has closed, and that began with this `first` packet.
+    EndOfGrants { source: EndpointId, first: u32 },
 }
 
 /// The number of a sweep's alarm. Those below are ports' wake-ups.
@@ -68,7 +70,11 @@ impl warpsim_model::Event for Signal {
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
-            Self::Sweep | Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } => 3,
+            Self::Sweep
+            | Self::Pace { .. }
+            | Self::NextGrant { .. }
+            | Self::AckDue { .. }
+            | Self::EndOfGrants { .. } => 3,
             Self::Timeout { .. } => 6,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,

@@ -3,7 +3,7 @@
 //! plane 0, which the twins of that router come just before. A segment ends with its routers' [slices](Slicing), if they have any.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Invalid, LpId, Segment, Time};
+use warpsim_model::{Bandwidth, Invalid, LpId, Segment, TieOrder, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::layout::addresses::Addresses;
@@ -70,6 +70,8 @@ pub struct Placement {
     pub slicing: Option<Slicing>,
     /// By LP, if there are slices or a drawing order: see [`Self::ordinal`].
     ordinals: Vec<u32>,
+    /// If there is a drawing order, ties go by that too.
+    pub tie_order: Option<TieOrder>,
     pub numbering: Numbering,
     pub addresses: Addresses,
     pub names: Names,
@@ -150,6 +152,7 @@ impl Placement {
             order,
             router_bits,
             slicing,
+            tie_order: topology.drawing_order().map(|_| TieOrder::new(ordinals.clone())),
             ordinals,
             addresses: Addresses::new(&numbering),
             numbering,

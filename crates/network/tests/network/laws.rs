@@ -25,7 +25,7 @@ const CONTROLS: [[&str; 2]; 8] = [
 ];
 
 /// Seeds beyond the usual ones that have found a bug.
-const ONCE_BROKEN: [u64; 3] = [244, 284, 999];
+const ONCE_BROKEN: [u64; 4] = [244, 284, 461, 999];
 
 /// Some endpoints round a ring of four switches.
 pub struct Fabric {
@@ -149,15 +149,13 @@ fn change_by_an_unused_link(fabric: &mut Fabric, latencies: &[&str]) -> Option<S
     (before != after).then(|| format!("{:?} changes {entries:?}", wiring(&other)))
 }
 
-/// It is longer than the others, so the switches keep their order.
 #[test]
 fn a_link_that_no_packet_takes_changes_nothing_whatever_its_rate_and_length() {
-    check(|fabric| change_by_an_unused_link(fabric, &["700ns", "200us"]));
+    check(|fabric| change_by_an_unused_link(fabric, &["5ns", "300ns", "700ns", "200us"]));
 }
 
-/// Expected to fail: switches are put in order by their links' latencies, and events of one picosecond go by that order.
+/// Such a link gives the switches other LPs.
 #[test]
-#[should_panic(expected = "changes")]
 fn an_unused_link_that_is_the_shortest_breaks_no_tie_another_way() {
     assert_eq!(change_by_an_unused_link(&mut Fabric::new(13), &["5ns"]), None);
 }

@@ -7,7 +7,7 @@ use super::counter::{Counter, OneByOne};
 use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
 use super::link_layer::{Context, Ethernet, LinkLayer};
-use super::pacer::Pacer;
+use super::pacer::{ConnectionId, Pacer};
 use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
 use crate::Network;
@@ -144,6 +144,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 let closed = self.receiver.close(source, first, is_acknowledged)?;
                 self.on_close(source, closed, network, cx);
             }
+            Signal::EndOfGrants { source, first } => self.end_grants((source, first), cx.now(), network),
             Signal::Telemetry(record) => sender.on_telemetry(record, network),
             Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
@@ -319,12 +320,19 @@ impl<L: LinkLayer> Endpoint<L> {
                 _ => Observation::Closed { message, acknowledged },
             });
         }
-        let grants = network.nic().grants(self.sender.ports[0].link);
-        let Some((connection, grants)) = closed.connection.zip(grants) else { return };
+        let Some((_, first)) = closed.connection.filter(|_| !self.pacers.is_empty()) else { return };
+        // How soon the notice has come depends on the network's shortest link, which no packet may take.
+        let [on_own_path, taken] =
+            [out_of_band::idle_delay, out_of_band::delay_ahead].map(|delay| delay([source, me], network));
+        cx.schedule(on_own_path.saturating_sub(taken), L::event(Signal::EndOfGrants { source, first }));
+    }
+
+    fn end_grants(&mut self, connection: ConnectionId, now: Time, network: &Network) {
+        let Some(grants) = network.nic().grants(self.sender.ports[0].link) else { return };
         for pacer in &mut self.pacers {
             pacer.end(connection, grants);
             if self.receiver.connections.is_empty() {
-                pacer.on_last_close(cx.now());
+                pacer.on_last_close(now);
             }
         }
     }
