@@ -18,3 +18,15 @@ The messages and their acknowledgements then need 89% or more of a leaf's input,
 ## Packets that were counted before they left
 
 A partial result counted a rank's next packet as sent while it waited for its turn. It is now counted when it gets that turn (`a_reductions_packet_is_not_sent_before_its_turn`). On busy links that can move a packet to the next row of the time series.
+
+## A NIC's packets then starved a reduction
+
+An independent test found that two ranks took 88 µs for a reduction, and not 12, while each sent the other a large message. The first fix above caused it.
+
+**Cause.** A NIC books all of a packet's flits at once, so the reduction got one flit for each of those packets.
+
+**Fix.** Its turn has as many flits as others have booked ahead of it. At a router that is still one.
+
+**Test.** `a_reduction_in_flits_gets_half_of_a_link_on_which_its_nic_sends_large_messages`.
+
+**Cost.** Figures move where a reduction shares a NIC's wormhole link.

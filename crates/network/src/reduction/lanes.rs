@@ -2,7 +2,8 @@
 //!
 //! They have buffers of their own, so they need no credit and no pause holds them. A busy link gives them every other turn.
 //! The turn in between is one packet, or as many small ones as take as long as theirs did.
-//! Under wormhole switching their turn is a flit, for as long as other traffic uses the link too.
+//! Under wormhole switching their turn is a flit, for as long as other traffic uses the link too. A NIC books many flits at once,
+//! and their turn is then as many.
 
 use std::collections::VecDeque;
 
@@ -51,6 +52,8 @@ struct Lane {
     others_turn: [Time; 2],
     /// The bytes of its first packet that have left as flits.
     sent: u32,
+    /// How long a flit takes on its link, once it has had a turn.
+    flit_time: Option<Time>,
     /// Whether other traffic has used the link since its latest packet began.
     is_shared: bool,
     /// While any wait, a [`Signal::Turn`] is on its way.
@@ -95,8 +98,8 @@ impl Lane {
             }
         }
         if let Some(&piece) = self.waiting.front().filter(|_| self.next_turn <= now) {
-            let stretch = self.take_stretch(piece, outlet.network);
-            (self.next_turn, self.others_turn) = outlet.transmit(piece, stretch, until);
+            let stretch = self.take_stretch(piece, outlet);
+            outlet.transmit(piece, stretch, self);
         }
         match self.waiting.front() {
             Some(next) => outlet.cx.schedule(self.next_turn - now, Event::Reduction(Signal::Turn(next.port))),
@@ -105,10 +108,16 @@ impl Lane {
     }
 
     /// Takes what goes in this turn of its first `piece`. A whole packet would hold up every FIFO whose head wants the link.
-    fn take_stretch(&mut self, piece: Piece, network: &Network) -> Stretch {
+    fn take_stretch(&mut self, piece: Piece, outlet: &mut Outlet<impl Lender>) -> Stretch {
+        let network = outlet.network;
         let whole = network.transport.wire_bytes(piece.payload);
         let is_in_flits = self.sent > 0 || std::mem::take(&mut self.is_shared) && network.router.is_wormhole;
-        let bytes = if is_in_flits { network.router.credit_unit.min(whole - self.sent) } else { whole };
+        let most = if is_in_flits {
+            self.flits_of_turn(piece.port, outlet).saturating_mul(network.router.credit_unit)
+        } else {
+            whole
+        };
+        let bytes = most.min(whole - self.sent);
         self.sent += bytes;
         let completes = (self.sent == whole).then_some(whole);
         if completes.is_some() {
@@ -117,12 +126,20 @@ impl Lane {
         }
         Stretch { bytes, completes }
     }
+
+    /// As many as others have booked ahead of it, and one at least.
+    fn flits_of_turn(&self, port: PortId, Outlet { device, network, cx }: &mut Outlet<impl Lender>) -> u32 {
+        let Some(Time(flit)) = self.flit_time else { return 1 };
+        // Rounding can make a flit a picosecond longer.
+        let since = cx.now().max(self.others_turn[0]) + Time(1);
+        let Time(booked) = device.free_at(port, network, cx).saturating_sub(since);
+        booked.div_ceil(flit.max(1)).clamp(1, u32::MAX.into()) as u32
+    }
 }
 
 impl<D: Lender> Outlet<'_, '_, D> {
-    /// Gives a packet the next free `stretch` of its link, and returns the lane's next turn and that of others. Their
-    /// last would have lasted `until` then.
-    fn transmit(&mut self, piece: Piece, stretch: Stretch, until: Time) -> (Time, [Time; 2]) {
+    /// Gives a packet the next free `stretch` of its link, and sets its `lane`'s next turn and that of others.
+    fn transmit(&mut self, piece: Piece, stretch: Stretch, lane: &mut Lane) {
         let Self { device, network, cx } = self;
         let Loan { end, start, gets_across } = device.lend(piece.port, stretch, network, cx);
         let (transport, link) = (&network.transport, &network.links[end.link]);
@@ -137,12 +154,14 @@ impl<D: Lender> Outlet<'_, '_, D> {
             gets_across,
         }));
         // The last picosecond lets any other packet that waits for the link go first.
-        let next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
+        lane.next_turn = cx.now() + length + wait.min(link.time_for(transport.largest_packet())) + Time(1);
         // A FIFO can't use each turn between two flits, so what is left of those adds up, to a packet's time at most.
         let rest = link.time_for(transport.wire_bytes(piece.payload) - stretch.bytes);
-        let turns = (next_turn, [end.free_at, end.free_at + length + until.saturating_sub(start).min(rest)]);
+        let unused = lane.others_turn[1].saturating_sub(start).min(rest);
+        lane.others_turn = [end.free_at, end.free_at + length + unused];
+        lane.flit_time = Some(link.time_for(network.router.credit_unit));
         if stretch.completes.is_none() {
-            return turns;
+            return;
         }
         if piece.retries == 0 && matches!(network.placement.node(cx.me()), Node::Endpoint(_)) {
             cx.observe(Observation::Sent { time: cx.now(), retry: false });
@@ -161,6 +180,5 @@ impl<D: Lender> Outlet<'_, '_, D> {
         } else {
             cx.observe(Observation::ReductionLoss { is_final: true });
         }
-        turns
     }
 }

@@ -88,6 +88,17 @@ fn small_messages_get_half_of_a_link_beside_a_reduction() {
     }
 }
 
+/// Every other turn is half of each link, so the vector takes twice its time on the wire.
+#[test]
+fn a_reduction_in_flits_gets_half_of_a_link_on_which_its_nic_sends_large_messages() {
+    let large = "kind = 'shift', by = 1, arrivals = 'together', messages = 1, size = '4800kB'";
+    for flit in [16, 125, 1024] {
+        let both =
+            switch(2).with(&format!("router.flit = '{flit}B'\ntraffic = [{{ {SUM} }}, {{ {large} }}]"));
+        assert_near(time(&both), 2.0 * VECTOR_PS, 0.1);
+    }
+}
+
 #[test]
 fn a_late_reduction_changes_no_earlier_message_on_lossy_links() {
     let stream = "{ kind = 'uniform', size = '1200B', messages = 20, load = 0.9 }";
