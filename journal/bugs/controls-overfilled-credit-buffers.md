@@ -69,3 +69,11 @@ In the reference runs of conweave-ns3, a flood of 32 takes 7,511 µs under DCQCN
 An independent test found that a lone `dcqcn` flow takes 689 µs, where its link's buffer allows 369, and then gets no `buffer_limited`. Its queue before that link is marked whenever a credit comes just as the link gets free.
 Leaving those packets unmarked gave 369 µs and the warning. But no flood across such a link was then marked either, and its victim took up to 405 µs for 47. That was not kept.
 `dcqcn_lets_a_lone_flow_have_all_that_small_buffers_allow` is expected to fail.
+
+A narrower rule left them unmarked only while the whole queue had come by one input that is no faster than the output. A lone flow then took 461 µs and not 784, and floods of four were marked as before.
+But a second flow from the lone sender, to another output, took 212 µs and not 55 under `dctcp` and `nscc`. That was not kept either.
+
+## `nscc` under `valiant`
+
+That routing needs no queues to find its waypoints, so the lower target was tried under it. With buffers of 64 KiB the victim took 241 µs and not 274, and needs 172.
+Of 45 random scenarios, 16 got slower, by up to 27%, and five faster. It was not kept.
