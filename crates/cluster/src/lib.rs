@@ -22,8 +22,8 @@ mod storage;
 mod trial;
 
 pub use authority::{
-    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
-    remember_commit, remembered_in,
+    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_copied,
+    note_first_launch, remember_commit, remembered_in,
 };
 pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
@@ -42,6 +42,7 @@ pub use publishing::receipts::{
     withdraw_output,
 };
 pub use publishing::report_page;
+pub use publishing::spare_links::{SPARE_LINKS, finish_publishing};
 pub use publishing::transfer::cannot_hand_on;
 pub use publishing::turn::{PARTIAL_TABLES, Turn};
 pub use roster::Edits;
@@ -55,6 +56,9 @@ pub use settings::{Launch, Place, Settings};
 pub use slow_start::say_if_slow;
 pub use storage::shared_store::{existing_store, run_key};
 use warpsim_store::{held, own};
+
+/// How the error of a host begins whose credentials etcd has refused.
+pub const ETCD_REFUSAL: &str = "can't use --etcd; check";
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
