@@ -359,6 +359,8 @@ impl Network {
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
         let (_, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
         let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
+        let pins_flows =
+            transports::of(given.transport.kind).is_none() && self.routing.keeps_flows_together();
         let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
@@ -375,6 +377,7 @@ impl Network {
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
                 has_waypoints: self.routing.waypoints_from < u64::MAX,
+                pins_flows,
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time, mix};
 
 use super::entries::Entry;
 use super::members::Members;
@@ -39,6 +39,9 @@ pub struct Fabric<'a> {
     pub header: u32,
     pub acknowledges: bool,
     pub has_waypoints: bool,
+    /// Whether the routing keeps each flow to one plane. Connections under `ecmp` do not count, since their congestion control can
+    /// lose more by many flows than the planes gain: see `journal/bugs/defaults-ignored-pinned-planes.md`.
+    pub pins_flows: bool,
 }
 
 /// How far one endpoint is from another in the fabric.
@@ -303,6 +306,16 @@ impl<'a> Blueprint<'a> {
         let shares = shortest_path::shares(ends, topology, placement);
         shares
             .map(move |(output, link, share)| (output, share * on_the_path / links[link].bandwidth.0 as f64))
+    }
+
+    /// How many planes there are if each flow keeps to one, and otherwise 1.
+    pub(super) fn separate_planes(&self) -> u32 {
+        if self.fabric.pins_flows { self.fabric.placement.planes } else { 1 }
+    }
+
+    /// Like the hashes that place a flow, but the same under any seed.
+    pub(super) fn hash_of_flow(&self, from: EndpointId, to: EndpointId) -> u64 {
+        mix(!self.fabric.placement.addresses.flow(from, to))
     }
 
     /// No message may be larger.

@@ -2,7 +2,7 @@
 
 use crate::default_algorithms::{SERVERS, default_and_best, tree};
 use crate::laws::{Fabric, check};
-use crate::study::Study;
+use crate::study::{Study, switch};
 
 const OPERATIONS: [&str; 8] =
     ["allreduce", "allgather", "reduce-scatter", "alltoall", "broadcast", "reduce", "gather", "scatter"];
@@ -110,5 +110,52 @@ fn the_default_knows_that_a_jobs_other_groups_share_the_taper() {
     let entry = "kind = 'training', layers = 1, hidden = 200, sequence = 1, batch = 8, parallel = { tensor = 8, data = 8 }";
     let study = tree(8, 1).with("host.flops = inf\nhost.message_overhead = '1us'");
     let (default, best, name) = default_and_best(&study, entry);
+    assert!(default < 1.15 * best, "{default} against {best} by {name}");
+}
+
+#[test]
+fn the_default_knows_that_a_flow_keeps_to_one_plane() {
+    assert_no_excess(&switch(32).with("topology.planes = 8"), "operation = 'allreduce', size = '2MiB'");
+}
+
+/// Expected to fail: the estimate would need to know where congestion control makes many flows slower than one.
+#[test]
+#[should_panic(expected = "times direct")]
+fn the_default_knows_that_a_connection_keeps_to_one_plane() {
+    let study = Study::whole(
+        "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 32, planes = 8 }
+         links = { bandwidth = '50Gbps', latency.endpoint = '500ns' }
+         router = { kind = 'ethernet', delay = '300ns' }
+         transport.kind = 'roce'",
+    );
+    assert_no_excess(&study, "operation = 'allgather', size = '16MiB'");
+}
+
+#[test]
+fn the_default_knows_that_acknowledgements_do_not_pass_what_waits_at_a_taper() {
+    let study = tree(32, 2).with("links = { bandwidth = '100Gbps', latency.global = '500ns' }");
+    assert_no_excess(&study, "operation = 'reduce-scatter', size = '167B'");
+}
+
+fn messages_of_each(ranks: u64, study: &Study, keys: &str) -> u64 {
+    study.traffic(&format!("kind = 'collective', {keys}")).run().count("messages/delivered") / ranks
+}
+
+/// Expected to fail: only `direct` is within the law there, and it has a message for each pair of ranks.
+#[test]
+#[should_panic(expected = "messages for each rank")]
+fn the_default_allreduce_of_a_few_bytes_has_few_messages() {
+    let messages = messages_of_each(256, &tree(32, 8), "operation = 'allreduce', size = '8B'");
+    assert!(messages < 100, "{messages} messages for each rank");
+}
+
+/// Expected to fail: the estimate finds the two about as quick, so the usual one is kept.
+#[test]
+#[should_panic(expected = "by binomial")]
+fn the_default_reduce_of_a_middling_vector_on_rails_is_within_the_margin_of_the_best() {
+    let study = tree(4, 4).with(SERVERS).with("topology.children = [4, 4]\nservers.endpoints = 2");
+    let study = study.with("links = { bandwidth = '100Gbps', latency.global = '500ns' }");
+    let (default, best, name) =
+        default_and_best(&study, "kind = 'collective', operation = 'reduce', size = '91640B'");
     assert!(default < 1.15 * best, "{default} against {best} by {name}");
 }

@@ -11,12 +11,15 @@ use crate::traffic::blueprint::Blueprint;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Queue {
     Host(EndpointId),
-    Nic(EndpointId, Side),
+    Nic(EndpointId, Plane, Side),
     ScaleUpPort(EndpointId, Side),
     /// A router's share of the links between routers.
-    Fabric(RouterId, Side),
-    Output((RouterId, PortId)),
+    Fabric(RouterId, Plane, Side),
+    Output((RouterId, PortId), Plane),
 }
+
+/// Where flows are spread over all planes, those count as one.
+type Plane = u8;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Side {
@@ -34,7 +37,14 @@ pub struct Message {
 }
 
 impl Message {
-    pub fn new(places: [u32; 2], [from, to]: [EndpointId; 2], size: Bytes, entry: &Blueprint) -> Self {
+    /// It may stand for so many `flows` of its sender, each to another peer.
+    pub fn new(
+        places: [u32; 2],
+        [from, to]: [EndpointId; 2],
+        size: Bytes,
+        flows: f64,
+        entry: &Blueprint,
+    ) -> Self {
         use Side::{Receiving, Sending};
         let costs = entry.host_costs();
         if from == to {
@@ -51,15 +61,23 @@ impl Message {
             switch.latency.0 as f64 + wire
         } else {
             let way = entry.distance(from, to);
-            let cost = entry.cost(size).wire_time;
+            // A sample of the flows falls as unevenly on so many planes as all of them do on all.
+            let planes = (1.0 + f64::from(entry.separate_planes() - 1) / flows).round();
+            let plane = (entry.hash_of_flow(way.gateway, to) % planes as u64) as Plane;
+            let cost = planes * entry.cost(size).wire_time;
             let wire = way.slowness * cost;
-            services.extend([(Queue::Nic(way.gateway, Sending), wire), (Queue::Nic(to, Receiving), wire)]);
+            services.extend([
+                (Queue::Nic(way.gateway, plane, Sending), wire),
+                (Queue::Nic(to, plane, Receiving), wire),
+            ]);
             let ends = way.crowding.into_iter().zip([Sending, Receiving]);
             services.extend(
-                ends.map(|((router, crowding), side)| (Queue::Fabric(router, side), crowding * wire)),
+                ends.map(|((router, crowding), side)| (Queue::Fabric(router, plane, side), crowding * wire)),
             );
             services.extend(
-                entry.outputs([way.gateway, to]).map(|(output, times)| (Queue::Output(output), times * cost)),
+                entry
+                    .outputs([way.gateway, to])
+                    .map(|(output, times)| (Queue::Output(output, plane), times * cost)),
             );
             way.latency + wire
         };
@@ -70,7 +88,7 @@ impl Message {
     pub fn alongside(&mut self, [at_endpoints, between_routers]: [f64; 2]) {
         let (wire, mut longest) = (self.services.get(1).map_or(0.0, |it| it.1), 0.0_f64);
         for (queue, time) in &mut self.services {
-            let messages = if matches!(queue, Queue::Fabric(..) | Queue::Output(_)) {
+            let messages = if matches!(queue, Queue::Fabric(..) | Queue::Output(..)) {
                 between_routers
             } else {
                 at_endpoints

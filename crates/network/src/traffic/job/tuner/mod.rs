@@ -15,8 +15,11 @@ use crate::traffic::blueprint::Blueprint;
 /// Any other algorithm must be this many times as quick as the usual one, since rings suffer least from other traffic.
 const MARGIN: f64 = 1.15;
 
-/// In a larger group `direct` needs that margin over every other algorithm too, since it has p² messages under way at once.
+/// In a larger group `direct` is costly to simulate, since it has p² messages under way at once.
 const SMALL_GROUP: u32 = 128;
+
+/// There it must be this many times as quick as the choice among the others. A smaller gain may be the estimate's error.
+const COSTLY_MARGIN: f64 = 1.25;
 
 /// There it is left out if a job's groups together would have more than this, which would take gigabytes of memory.
 const MOST_AT_ONCE: u64 = 1 << 25;
@@ -51,9 +54,9 @@ fn choose(operation: Operation, vector: Bytes, layout: &Layout, entry: &Blueprin
     });
     let (costly, others): (Vec<_>, Vec<_>) =
         others.partition(|&it| it == Algorithm::Direct && ranks > SMALL_GROUP);
-    let challenge = |holder: (f64, Algorithm), challengers: Vec<Algorithm>| {
+    let challenge = |holder: (f64, Algorithm), challengers: Vec<Algorithm>, margin: f64| {
         let best = challengers.into_iter().map(|it| (time(it), it)).min_by(|a, b| a.0.total_cmp(&b.0));
-        best.filter(|best| MARGIN * best.0 < holder.0).unwrap_or(holder)
+        best.filter(|best| margin * best.0 < holder.0).unwrap_or(holder)
     };
-    challenge(challenge((time(usual), usual), others), costly).1
+    challenge(challenge((time(usual), usual), others, MARGIN), costly, COSTLY_MARGIN).1
 }

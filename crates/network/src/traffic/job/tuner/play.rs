@@ -60,8 +60,14 @@ impl<'a, 'b> Play<'a, 'b> {
         self.clocks.fill(time);
     }
 
-    fn message(&self, places: [u32; 2], size: Bytes) -> Message {
-        Message::new(places, places.map(|place| self.layout.endpoints[place as usize]), size, self.entry)
+    fn message(&self, places: [u32; 2], size: Bytes, flows: f64) -> Message {
+        Message::new(
+            places,
+            places.map(|place| self.layout.endpoints[place as usize]),
+            size,
+            flows,
+            self.entry,
+        )
     }
 
     /// One in which every rank does alike. Those that are not watched are taken to end it with the last that is.
@@ -71,11 +77,16 @@ impl<'a, 'b> Play<'a, 'b> {
             let step = step(collective, place, number);
             let peers = Vec::from_iter(step.peers());
             let (sampled, weight) = sample(peers.len() as u32);
-            messages.extend(sampled.map(|nth| self.message([place, peers[nth as usize]], step.size)));
+            messages.extend(sampled.map(|nth| self.message([place, peers[nth as usize]], step.size, weight)));
             (copies, work) = (copies.max(weight), work.max(step.work(self.entry.host_costs()).0));
         }
         self.exchange(&mut messages, copies);
-        let answers = self.acknowledging(&messages, copies, step(collective, 0, number).size);
+        let answers = self.acknowledging(
+            &messages,
+            copies,
+            step(collective, 0, number).size,
+            number + 1 == collective.steps(),
+        );
         self.clocks.iter_mut().for_each(|clock| *clock += answers + work as f64);
         if self.layout.watched.len() < self.clocks.len() {
             self.end_at(self.end());
@@ -83,11 +94,15 @@ impl<'a, 'b> Play<'a, 'b> {
     }
 
     /// What acknowledgements add to such a step. They share the links with all that has not left when the first messages arrive.
-    fn acknowledging(&self, messages: &[Message], copies: f64, size: Bytes) -> f64 {
-        let on_links =
-            loads(messages).into_iter().filter(|it| matches!(it.0, Queue::Nic(..) | Queue::Fabric(..)));
-        let shared =
-            copies * greatest(on_links.map(|it| it.1)) - greatest(messages.iter().map(|it| it.alone));
+    fn acknowledging(&self, messages: &[Message], copies: f64, size: Bytes, is_last: bool) -> f64 {
+        let (loads, first) = (loads(messages), greatest(messages.iter().map(|it| it.alone)));
+        let load = |is_of: fn(&Queue) -> bool| {
+            copies * greatest(loads.iter().filter(|it| is_of(it.0)).map(|it| *it.1))
+        };
+        let at_nics = load(|it| matches!(it, Queue::Nic(..)));
+        let on_links = at_nics.max(load(|it| matches!(it, Queue::Fabric(..))));
+        // What already waits in the routers is ahead of them, so its share of them holds up only the next step.
+        let shared = if is_last { on_links * (1.0 - first / at_nics.max(first)) } else { on_links - first };
         let data = self.entry.cost(size);
         let answers = self.entry.cost_of(0.0, data.packets * f64::from(self.entry.acknowledges()));
         shared.max(0.0) * answers.wire_time / data.wire_time
@@ -117,7 +132,7 @@ impl<'a, 'b> Play<'a, 'b> {
             for number in first..steps.end {
                 let step = step(place, number);
                 for peer in step.peers() {
-                    let mut message = self.message([place, peer], step.size);
+                    let mut message = self.message([place, peer], step.size, 1.0);
                     message.limit_crowding(1.0);
                     message.alongside(self.layout.alongside);
                     comings.push((peer, number, self.queues.send(&message, 1.0, now)));
@@ -177,8 +192,9 @@ impl<'a, 'b> Play<'a, 'b> {
         };
         let (size, seats) =
             (phase.size(0), (0..count).flat_map(|ring| (0..collective.ranks).map(move |it| (ring, it))));
-        let mut hops =
-            Vec::from_iter(seats.map(|(ring, place)| self.message([place, successor(ring, place)], size)));
+        let mut hops = Vec::from_iter(
+            seats.map(|(ring, place)| self.message([place, successor(ring, place)], size, 1.0)),
+        );
         hops.iter_mut().for_each(|hop| hop.alongside(self.layout.alongside));
         let work = phase.work(size, self.entry.host_costs()).0 as f64;
         let mean = |of: fn(&Message) -> f64| hops.iter().map(of).sum::<f64>() / hops.len() as f64 + work;
