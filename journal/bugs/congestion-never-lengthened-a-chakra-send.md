@@ -15,4 +15,5 @@ A first version confirmed after the layout's least delay, which depends on links
 ## Not fixed: waits that a PyTorch trace lacks
 
 Those are not in the file, so they would have to be guessed from recorded times. That is a new feature, and was not tried.
+It also needs data. Chakra's converter, read at `9eed4e3`, writes no `start_time_micros`. The waits that its linker does find become `data_deps`, which are obeyed.
 The expected failure is `a_kernel_that_began_as_another_streams_collective_ended_waits_for_it`.

@@ -72,6 +72,22 @@ fn a_large_double_tree_takes_the_time_of_its_formula() {
     );
 }
 
+/// Expected to fail: a NIC that has connections serves them in turn, whatever the order of the slices.
+#[test]
+#[should_panic(expected = "times its formula")]
+fn a_large_double_tree_over_connections_takes_the_time_of_its_formula() {
+    let study = Study::whole(
+        "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 30 }
+         links = { bandwidth = '400Gbps', latency.endpoint = '500ns' }
+         router = { kind = 'ethernet', delay = '300ns' }
+         transport.kind = 'roce'",
+    );
+    let run = study.traffic("kind = 'allreduce', size = '64MiB', algorithm = 'double-tree'").run();
+    // With 128 chunks and a height of 4, at 20 ps for a byte.
+    let excess = run.real("traffic/0/iteration_time_ps") / (135.0 * (1.3e6 + 20.0 * f64::from(1 << 20)));
+    assert!(excess < 1.2, "it takes {excess} times its formula");
+}
+
 #[test]
 fn a_double_trees_host_pays_for_chunks_and_not_for_their_slices() {
     let taken = |study: &Study| time(study, "allreduce", 3000, ", algorithm = 'double-tree'");

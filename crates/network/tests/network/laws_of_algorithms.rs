@@ -159,3 +159,9 @@ fn the_default_reduce_of_a_middling_vector_on_rails_is_within_the_margin_of_the_
         default_and_best(&study, "kind = 'collective', operation = 'reduce', size = '91640B'");
     assert!(default < 1.15 * best, "{default} against {best} by {name}");
 }
+
+#[test]
+fn a_large_group_does_not_take_direct_for_a_gain_within_the_estimates_error() {
+    let study = tree(32, 2).with("links = { bandwidth = '100Gbps', latency.global = '500ns' }");
+    assert_eq!(messages_of_each(256, &study, "operation = 'reduce-scatter', size = '419360B'"), 8);
+}
