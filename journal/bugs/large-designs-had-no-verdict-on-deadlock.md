@@ -12,5 +12,17 @@
 
 **Cost.** A search that finds nothing takes up to twice the steps.
 
-**What is left.** The other five are a wiring of 12,000 routers from a file. A walk to a single destination needs every router's table of paths, which alone is beyond the limit of steps. No fix was tried:
-`a_large_graph_from_a_file_gets_a_verdict` is expected to fail. Nor can a part of a graph prove that there is no cycle.
+## Wirings from a file
+
+The other five were a wiring of 12,000 routers from a file. A walk to a single destination asked for every router's table of paths, which alone is beyond the limit of steps, so the search did not begin.
+
+**Fix.** One breadth-first search from the destination gives all routers' ports towards it (`deadlock/ways.rs`). Wirings of every size are walked that way, and no table is made.
+
+**Test.** `a_large_graph_from_a_file_gets_a_verdict`, which was an expected failure.
+
+**Measured.** A ring of 17,000 routers, a torus of 110 × 110 and a random wiring of 12,000 were each checked with one to four channels. Eleven of the twelve had no verdict, and seven of those now have a cycle. A random wiring of 3,000 has the four verdicts that it had.
+
+**Cost.** Those checks take up to 4 core-seconds longer, in a development build against a release.
+
+**What is left.** Only a walk to every destination proves that there is no cycle, and on such wirings that is beyond the limit. So the ring with two to four channels, and the random wiring with three, are still "not proved free".
+`a_large_graph_from_a_file_is_proved_free_with_few_channels` is expected to fail. Walking many destinations at once, as bits, was not tried.

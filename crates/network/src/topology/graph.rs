@@ -359,6 +359,10 @@ impl Topology for Graph {
         Some(links)
     }
 
+    fn offers_every_shortest_path(&self) -> bool {
+        true
+    }
+
     fn table_bytes(&self) -> u64 {
         self.routers.iter().map(|router| PathTable::bytes(self.routers.len(), router.wires.len())).sum()
     }

@@ -181,6 +181,10 @@ impl Topology for Planes {
         self.one.unused_ports()
     }
 
+    fn offers_every_shortest_path(&self) -> bool {
+        self.one.offers_every_shortest_path()
+    }
+
     fn table_bytes(&self) -> u64 {
         self.one.table_bytes()
     }

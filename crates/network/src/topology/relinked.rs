@@ -134,6 +134,10 @@ impl<R: Relink> Topology for Relinked<R> {
         self.whole.unused_ports()
     }
 
+    fn offers_every_shortest_path(&self) -> bool {
+        self.whole.offers_every_shortest_path()
+    }
+
     fn table_bytes(&self) -> u64 {
         self.whole.table_bytes()
     }

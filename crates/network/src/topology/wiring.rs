@@ -158,6 +158,11 @@ pub trait Topology: Send + Sync {
         None
     }
 
+    /// Whether [`Self::next_hops`] has just the ports that lead one link nearer, so that the wiring alone gives them.
+    fn offers_every_shortest_path(&self) -> bool {
+        false
+    }
+
     /// The memory that its routing tables take once every router has routed, if it has any.
     fn table_bytes(&self) -> u64 {
         0

@@ -249,12 +249,20 @@ fn a_cycle_round_a_long_ring_is_found_in_a_torus_that_is_too_large_to_search_who
     assert_eq!(is_free(&with_channels(&mesh("[200, 200]").with("topology.kind = 'torus'"), 1)), false);
 }
 
-/// Expected to fail: the tables of its paths would take too long to make, so the search does not begin.
+/// The tables of its paths would take too long to make.
+#[test]
+fn a_large_graph_from_a_file_gets_a_verdict() {
+    assert_eq!(is_free(&with_channels(&long_ring_from_a_file(), 1)), false, "there is no verdict");
+}
+
+/// Expected to fail: only a walk to every destination proves that there is no cycle, and those take too many steps.
 #[test]
 #[should_panic(expected = "there is no verdict")]
-fn a_large_graph_from_a_file_gets_a_verdict() {
+fn a_large_graph_from_a_file_is_proved_free_with_few_channels() {
+    assert_eq!(is_free(&with_channels(&long_ring_from_a_file(), 2)), true, "there is no verdict");
+}
+
+fn long_ring_from_a_file() -> Study {
     let ring = String::from_iter((0..17_000).map(|router| format!("{router},{}\n", (router + 1) % 17_000)));
-    let study =
-        Study::new("topology = { kind = 'graph', file = 'ring', endpoints_per_router = 1 }").file(&ring);
-    assert_eq!(is_free(&with_channels(&study, 1)), false, "there is no verdict");
+    Study::new("topology = { kind = 'graph', file = 'ring', endpoints_per_router = 1 }").file(&ring)
 }

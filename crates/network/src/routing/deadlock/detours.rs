@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::dependencies::Holder;
-use super::outages::{Origin, UNREACHED};
+use super::outages::Origin;
 use super::search::{Search, Walker};
 use crate::ids::{PortId, RouterId};
 use crate::topology::class_after_valleys;
@@ -17,10 +17,9 @@ impl Search<'_> {
         let mut under_way = Vec::new();
         walker.ports.clear();
         for period in origins.iter().map(|origin| origin.period).min().unwrap_or(0)..outages.periods {
-            let mut distances = vec![UNREACHED; ports.routers().len()];
+            let mut distances = ports.unreached();
             outages.measure(goal, period, ports, &mut distances);
-            // A step of that search costs much less than a hop.
-            walker.steps += ports.count() as u64 / 8;
+            walker.steps += ports.steps_to_measure();
             let mut hop = |holder: Holder, is_first: bool, under_way: &mut Vec<Holder>| {
                 let is_nearer =
                     |(_, next): &(PortId, RouterId)| distances[next.index()] < distances[holder.at.index()];

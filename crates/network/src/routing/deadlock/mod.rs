@@ -13,6 +13,7 @@ mod paths;
 mod ports;
 mod search;
 mod verdict;
+mod ways;
 
 use serde_json::json;
 use warpsim_model::{Inputs, Invalid, Summary};

@@ -2,7 +2,6 @@
 //!
 //! The times at which links die or come back cut a run into *periods*.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::dependencies::Holder;
@@ -12,7 +11,6 @@ use crate::ids::{PortId, RouterId};
 use crate::routing::Detours;
 use crate::topology::classes_by_valleys;
 
-pub const UNREACHED: u32 = u32::MAX;
 /// The searches of the wiring times its ports may be so many.
 const MOST_SEARCHED: usize = 1 << 26;
 
@@ -88,16 +86,15 @@ impl Outages {
     /// No detour takes more links in one period. In the first, each begins beside a dead link. Later one may begin afresh
     /// anywhere, but no router is further from another than twice the greatest distance from a third.
     fn most_links_in(&self, period: usize, ports: &Ports) -> u32 {
-        let unreached = || vec![UNREACHED; ports.routers().len()];
         let origins = Vec::from_iter(ports.routers().filter(|router| !self.dead[router.index()].is_empty()));
         if period == 0 && origins.len() * ports.count() <= MOST_SEARCHED {
             return origins
                 .iter()
-                .map(|&root| self.measure(root, period, ports, &mut unreached()))
+                .map(|&root| self.measure(root, period, ports, &mut ports.unreached()))
                 .max()
                 .unwrap_or(0);
         }
-        let mut distances = unreached();
+        let mut distances = ports.unreached();
         2 * ports.routers().map(|root| self.measure(root, period, ports, &mut distances)).max().unwrap_or(0)
     }
 
@@ -114,23 +111,9 @@ impl Outages {
             .filter(move |(output, _)| last_death(dead, *output, period).is_none_or(|it| it.end <= period))
     }
 
-    /// Fills in the `distances` from a `root`, unless that has one already, and returns the greatest.
+    /// [Measures](Ports::measure) over the links that are live in a period.
     pub fn measure(&self, root: RouterId, period: usize, ports: &Ports, distances: &mut [u32]) -> u32 {
-        if distances[root.index()] != UNREACHED {
-            return 0;
-        }
-        distances[root.index()] = 0;
-        let (mut waiting, mut greatest) = (VecDeque::from([root]), 0);
-        while let Some(router) = waiting.pop_front() {
-            greatest = distances[router.index()];
-            for (_, next) in self.live(router, period, ports) {
-                if distances[next.index()] == UNREACHED {
-                    distances[next.index()] = greatest + 1;
-                    waiting.push_back(next);
-                }
-            }
-        }
-        greatest
+        Ports::measure(root, |router| self.live(router, period, ports), distances)
     }
 }
 

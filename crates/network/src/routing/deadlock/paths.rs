@@ -5,6 +5,7 @@
 use super::dependencies::Holder;
 use super::outages::{Origin, Stranded};
 use super::search::{Search, Walker};
+use super::ways::Ways;
 use crate::containers::port_set::PortSet;
 use crate::ids::RouterId;
 use crate::routing::Routing;
@@ -20,7 +21,8 @@ impl Search<'_> {
         });
         walker.ports.clear();
         walker.routers.clear();
-        let mut packets = Vec::new();
+        let (ways, mut packets) = (Ways::new(topology, self.ports, to), Vec::new());
+        let least_steps = walker.steps + ways.steps(self.ports);
         for (sources, is_waypoint) in [(first, true), (others, false)] {
             for at in sources {
                 packets.push(Holder { at, previous: None });
@@ -29,18 +31,21 @@ impl Search<'_> {
                         true => walker.turns.extend(
                             is_waypoint.then_some(holder.on_leg(self.network.routing.outbound_class)),
                         ),
-                        false => self.hop(walker, holder, Trip { at: holder.at, to, salt }, &mut packets),
+                        false => {
+                            self.hop(walker, &ways, holder, Trip { at: holder.at, to, salt }, &mut packets)
+                        }
                     }
                 }
             }
         }
+        walker.steps = walker.steps.max(least_steps);
     }
 
     /// Adds all that a packet may wait for, and the `packets` that it may become at the next routers.
     #[inline]
-    fn hop(&self, walker: &mut Walker, holder: Holder, trip: Trip, packets: &mut Vec<Holder>) {
+    fn hop(&self, walker: &mut Walker, ways: &Ways, holder: Holder, trip: Trip, packets: &mut Vec<Holder>) {
         let (topology, Trip { at, to, .. }) = (&*self.network.topology, trip);
-        let outputs = topology.next_hops(trip);
+        let outputs = ways.next_hops(trip);
         walker.steps += 1;
         // No other packet waits for one that has just come from an endpoint.
         let Routing { outbound_class, inbound_class, .. } = self.network.routing;

@@ -1,7 +1,11 @@
 //! A topology's wires in one flat list, which is quicker to walk than its formulas.
 
+use std::collections::VecDeque;
+
 use crate::ids::{PortId, RouterId};
 use crate::topology::Topology;
+
+const UNREACHED: u32 = u32::MAX;
 
 pub struct Ports {
     /// The number of each router's first port, and then that of all ports.
@@ -50,6 +54,39 @@ impl Ports {
     pub fn neighbours(&self, router: RouterId) -> impl Iterator<Item = (PortId, RouterId)> {
         let far_ends = &self.far_ends[self.first[router.index()]..self.first[router.index() + 1]];
         (0..).zip(far_ends).filter_map(|(port, far)| Some((PortId(port), far.as_ref()?.0)))
+    }
+
+    /// A distance for each router, before any has been measured.
+    pub fn unreached(&self) -> Vec<u32> {
+        vec![UNREACHED; self.routers().len()]
+    }
+
+    /// Fills in the `distances` from a `root`, unless that has one already, and returns the greatest.
+    pub fn measure<N: Iterator<Item = (PortId, RouterId)>>(
+        root: RouterId,
+        neighbours: impl Fn(RouterId) -> N,
+        distances: &mut [u32],
+    ) -> u32 {
+        if distances[root.index()] != UNREACHED {
+            return 0;
+        }
+        distances[root.index()] = 0;
+        let (mut waiting, mut greatest) = (VecDeque::from([root]), 0);
+        while let Some(router) = waiting.pop_front() {
+            greatest = distances[router.index()];
+            for (_, next) in neighbours(router) {
+                if distances[next.index()] == UNREACHED {
+                    distances[next.index()] = greatest + 1;
+                    waiting.push_back(next);
+                }
+            }
+        }
+        greatest
+    }
+
+    /// A port costs much less there than a packet's hop does.
+    pub fn steps_to_measure(&self) -> u64 {
+        self.count() as u64 / 8
     }
 }
 

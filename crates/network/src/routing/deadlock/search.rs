@@ -61,8 +61,9 @@ impl<'a> Search<'a> {
         channels: usize,
     ) -> Option<Self> {
         let topology = &*network.topology;
-        // A topology with tables searches its whole wiring for each router's.
-        let for_tables = u64::from(topology.table_bytes() > 0) * u64::from(topology.shape().routers);
+        // A topology with tables searches its whole wiring for each router's that is asked for.
+        let needs_tables = topology.table_bytes() > 0 && !topology.offers_every_shortest_path();
+        let for_tables = u64::from(needs_tables) * u64::from(topology.shape().routers);
         if for_tables.saturating_mul(topology.shape().links) > MOST_STEPS || outages.are_too_many(ports) {
             return None;
         }
