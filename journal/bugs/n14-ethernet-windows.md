@@ -35,5 +35,8 @@ Asking for 10% to gain lost 16 true warnings to remove one false one. Excusing a
 Blaming congested waits too, in a lone job whose messages all start together while no link is busy for 80% of the time, found 7 of the 33 and added no false one. It was left out, since it would blame an incast that a loss or a rendezvous draws out, and those jobs had neither.
 No rule removed false warnings without losing true ones. Eleven of the 29 are beside `buffer_limited`, but silence there loses 7. Silence where congestion control held senders for longer removes 3 and loses 1. On 745 of the jobs, silence after marks removed 2 and lost 5.
 
-**A simple case that is still missed.** A lone `uet` flow of 1,500 B packets takes 508 µs with a window of 20 KiB and 350 µs with 64 KiB, and has no warning. The cause has not been traced.
-`a_window_just_above_a_batch_of_acknowledgements_gets_its_warning` is expected to fail.
+**A window just above a batch of acknowledgements.** A lone `uet` flow of 1,500 B packets takes 508 µs with a window of 20 KiB and 350 µs with 64 KiB, and had no warning. A wait was excused if the window was 1.5 times what a link on its path carries in a round trip.
+That factor stood for acknowledgements that come in batches, but on a short path a batch of 16 KiB is more than the whole round trip. The window must now cover both, and so does the one that the warning names: at 12 KiB it named 16, which is 64% slower than 32.
+Test: `a_window_just_above_a_batch_of_acknowledgements_gets_its_warning`, which was an expected failure. It now tries 13 windows, in both directions.
+
+400 random `uet` jobs with windows of 12 to 40 KiB were held against four times the window. Of the 125 that gain over 10%, 5 have no warning, where 7 had none. No other verdict changed, and 3 of the 137 warned gain under 3%. Those eight were not traced. No figure moves.

@@ -22,7 +22,7 @@ use crate::{Network, design::round_trip, design::shortest_path};
 
 /// A round trip counts as free of congestion up to this multiple of the same in an empty network.
 const UNCONGESTED: f64 = 1.2;
-/// A window of so many times what a link carries in a round trip keeps it busy, even if acknowledgements come in batches.
+/// A window of so many times what a link carries in a round trip keeps it busy, unless acknowledgements are held back for longer.
 const AMPLE: f64 = 1.5;
 /// The warning is given if senders lost this share of their time to the window.
 const LEAST_SHARE_LOST: f64 = 0.03;
@@ -73,7 +73,11 @@ impl StallClass {
         let room = network.window_of(flow[0]).saturating_sub(network.transport.largest_packet().into());
         !has_other_ways
             && shortest_path::links_without_choice(flow, &**topology, placement)
-                .any(|link| room as f64 >= AMPLE * links[link].bytes_in(self.round_trip) as f64)
+                .map(|link| links[link].bytes_in(self.round_trip))
+                .any(|under_way| {
+                    room as f64 >= AMPLE * under_way as f64
+                        && room >= under_way.saturating_add(unanswered(network))
+                })
     }
 
     /// Whether a flow's round trip of this class was about as quick as in an empty network.
@@ -172,10 +176,16 @@ impl Stalls {
                  round trip of {}, set `transport.window` to {} or more. Only that run can tell whether it is faster or slower.",
                 Bytes(full),
                 roughly(longest.0 as f64),
-                Bytes(needed.max(full + 1).next_power_of_two()),
+                Bytes((needed + unanswered(network)).max(full + 1).next_power_of_two()),
             ),
         })
     }
+}
+
+/// The bytes that have arrived and still take up the window, as the packet comes that a receiver acknowledges them with.
+fn unanswered(network: &Network) -> u64 {
+    let packet = network.transport.largest_packet();
+    network.nic.as_ref().map_or(0, |nic| u64::from(nic.ack_every.div_ceil(packet) - 1) * u64::from(packet))
 }
 
 /// With any window, a lone job lasts for as long as its busiest link sends, and for one way of a `round_trip` besides.

@@ -237,9 +237,7 @@ fn the_warning_of_a_full_window_says_what_was_measured_and_promises_no_gain() {
     assert!(text.ends_with("Only that run can tell whether it is faster or slower."), "{text}");
 }
 
-/// Expected to fail: a window of 18 KiB gets the warning, and one of 20 KiB does not.
 #[test]
-#[should_panic(expected = "no warning")]
 fn a_window_just_above_a_batch_of_acknowledgements_gets_its_warning() {
     let flow = Study::whole(
         "topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }
@@ -248,6 +246,10 @@ fn a_window_just_above_a_batch_of_acknowledgements_gets_its_warning() {
          transport = { kind = 'uet', mtu = '1500B' }",
     )
     .flow(0, 1, "arrivals = 'together', messages = 1, size = '4MiB'");
-    let (is_warned, gain) = window_verdict(&flow, "20KiB", "64KiB");
-    assert!(is_warned || gain < 0.1, "there is no warning, though a larger window saves {gain} of the time");
+    for window in (12..=36).step_by(2) {
+        let (is_warned, gain) = window_verdict(&flow, &format!("{window}KiB"), "64KiB");
+        assert_eq!(is_warned, gain > 0.05, "a larger window than {window} KiB saves {gain} of the time");
+    }
+    let advice = flow.with("transport.window = '12KiB'").run().json["warnings"].to_string();
+    assert!(advice.contains("to 32KiB or more"), "{advice}");
 }
