@@ -73,6 +73,16 @@ impl CheckpointWriter {
         self.inherited.clone_from(&origin.rows);
     }
 
+    /// Whether a piece that it would list is gone, as after the folder has been removed.
+    pub fn has_lost_a_piece(&self) -> Result<bool, Error> {
+        let present = self.stores.pieces()?;
+        Ok(self.ranges().flat_map(PieceRange::ids).any(|piece| !present.contains(&piece)))
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = PieceRange> {
+        self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty())
+    }
+
     pub fn add_piece(&mut self, piece: Vec<u8>) -> Result<(), Error> {
         self.stores.put(&DataFile::of_rows(self.own.next(), piece)).map(|()| self.own.end += 1)
     }
@@ -88,8 +98,7 @@ impl CheckpointWriter {
         let id = CheckpointFileId { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: self.lps };
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
         self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
-        let rows = self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty());
-        let commit = Commit { checkpoint, totals, rows: rows.collect() };
+        let commit = Commit { checkpoint, totals, rows: self.ranges().collect() };
         if self.keeps { self.stores.record_as_kept(&commit) } else { self.stores.record(&commit) }
     }
 

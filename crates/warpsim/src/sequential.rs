@@ -90,6 +90,11 @@ pub(crate) fn run(
     // A commit is announced only once it is saved.
     let keeps = arguments.common.keep_checkpoints;
     let new_writer = || CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation, keeps);
+    let writer_with = |rows: &mut Sorter| -> Result<_, Failure> {
+        let mut writer = new_writer()?;
+        rows.copy_pieces(|piece| writer.add_piece(piece).map_err(io::Error::other)).while_(&storing)?;
+        Ok(writer)
+    };
     let saves = keeps || !cuts.is_empty() || until < Time::MAX || interrupted.is_some();
     let mut checkpoints = saves.then(new_writer).transpose()?;
     let settings = || arguments.common.settings(scenario, "").map(|settings| claim.localise(settings));
@@ -150,6 +155,9 @@ pub(crate) fn run(
             checkpoints.add_rows(&new_rows).while_(&storing)?;
             if matches!(pause, Ok(Pause::Reached)) {
                 claim.confirm()?;
+                if checkpoints.has_lost_a_piece().while_(&storing)? {
+                    *checkpoints = writer_with(&mut rows)?;
+                }
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
                 if stop >= floor {
                     Folder::note_no_store(&out);
@@ -165,9 +173,7 @@ pub(crate) fn run(
                 // Some events of this instant may have happened, so the rest must too.
                 cuts.extend(Some(time + Time(1)).filter(|&cut| cut < until));
                 if checkpoints.is_none() {
-                    let checkpoints = checkpoints.insert(new_writer()?);
-                    rows.copy_pieces(|piece| checkpoints.add_piece(piece).map_err(io::Error::other))
-                        .while_(&storing)?;
+                    checkpoints = Some(writer_with(&mut rows)?);
                 }
             }
             Ok(Pause::Reached) if is_stopping && stop < until => {

@@ -247,3 +247,19 @@ fn a_sequential_run_that_repeats_a_launchers_last_commit_uses_take_over_up() {
     assert_eq!(desk.run("--sequential --take-over --out out --until 10us").times("commit"), [10]);
     assert_eq!(desk.run("--sequential --out out --until 20us").times("commit"), [20], "it is needed again");
 }
+
+#[test]
+fn a_resumed_sequential_run_that_loses_its_folder_commits_all_its_rows() {
+    let desk = Desk::new();
+    interrupt(&desk, Signal::TERM, "");
+    let run = desk.start(&format!("run design.toml --json {ENDLESS} --sequential --out out"));
+    run.await_line("resumed");
+    desk.shell(&format!("mv out lost; kill {}", run.child.id()));
+    let saved = picoseconds(&run.finish().ends_with(1, "with a checkpoint at"), "commit")[0];
+    let flags = format!("{ENDLESS} --until {}ps", saved + 5_000_000);
+    desk.run(&format!("{flags} --sequential --out right"));
+    let next = desk.run(&format!("{flags} --workers 1 --out out"));
+    assert!(!next.stdout.contains("recomputing"), "{}", next.stdout);
+    assert_eq!(picoseconds(&next, "resumed"), [saved]);
+    desk.shell("diff -r right/tables out/tables");
+}
