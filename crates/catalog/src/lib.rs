@@ -145,12 +145,18 @@ pub struct Retention {
     pub from: Time,
     /// And the last two that were recorded.
     pub last_two: [Option<CheckpointId>; 2],
+    /// And the last that the epoch of those has committed. Until it has, any other epoch's may be the run's last commit.
+    pub committed: Option<CheckpointId>,
 }
 
 impl Retention {
     /// Whether the checkpoint's files must stay.
     pub fn keeps(&self, checkpoint: CheckpointId) -> bool {
-        checkpoint.time >= self.from || self.last_two.contains(&Some(checkpoint))
+        let may_be_last_commit = match self.committed {
+            Some(committed) => checkpoint == committed,
+            None => self.last_two[1].is_none_or(|last| last.epoch != checkpoint.epoch),
+        };
+        checkpoint.time >= self.from || self.last_two.contains(&Some(checkpoint)) || may_be_last_commit
     }
 }
 

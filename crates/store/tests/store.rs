@@ -71,7 +71,7 @@ async fn pruning_keeps_the_last_two_checkpoints_and_every_record() {
         store.record(&commit(time)).await.unwrap();
     }
     let last_two = [2, 4].map(|time| Some(id(time).checkpoint));
-    store.prune(&Retention { from: Time(4), last_two }).await.unwrap();
+    store.prune(&Retention { from: Time(4), last_two, committed: last_two[1] }).await.unwrap();
     let inventory = store.inventory(|error| panic!("{error}")).await.unwrap();
     assert_eq!(inventory.files, [id(2), id(4)]);
     assert_eq!(inventory.commits, [commit(4), commit(2)]);
@@ -159,7 +159,7 @@ async fn long_records_do_not_pile_up_even_across_restarts_unless_their_checkpoin
         store.put(&file(time)).await.unwrap();
         store.record(&long(time)).await.unwrap();
         let last_two = [time - 1, time].map(|time| Some(id(time).checkpoint));
-        store.prune(&Retention { from: Time(time), last_two }).await.unwrap();
+        store.prune(&Retention { from: Time(time), last_two, committed: last_two[1] }).await.unwrap();
     }
     for time in 2..=18 {
         let record = store.commit(id(time).checkpoint).await.unwrap();

@@ -303,8 +303,11 @@ impl Epoch {
         }
         let origin = self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint);
         let previous = self.recorded.as_ref().map(|last| last.checkpoint).or(origin);
-        self.retention =
-            Some(Retention { from: commit.time(), last_two: [previous, Some(commit.checkpoint)] });
+        self.retention = Some(Retention {
+            from: commit.time(),
+            last_two: [previous, Some(commit.checkpoint)],
+            committed: self.committed.as_ref().map(|last| last.checkpoint),
+        });
         self.balancer.note_checkpoint(now, self.requested);
         (self.recorded, self.recorded_at) = (Some(commit), now);
         Ok(true)
@@ -400,6 +403,7 @@ impl Epoch {
             && commit.time() == retention.from
         {
             retention.from.0 = retention.from.0.saturating_add(1);
+            retention.committed = Some(commit.checkpoint);
         }
         (self.committed, self.printed) = (Some(commit), Printed::Resumed);
     }

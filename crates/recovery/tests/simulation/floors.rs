@@ -570,3 +570,21 @@ fn a_take_over_that_only_repeats_the_commit_at_until_is_not_needed_again() {
         world.run_for(20 * SECOND);
     }
 }
+
+#[test]
+fn a_grown_run_that_cannot_commit_leaves_the_last_commits_checkpoint_on_the_former_machines() {
+    let mut world =
+        under_way(Setup { starter: Starter::Hand, end: warpsim_model::Time::MAX, ..Setup::of(3) });
+    let mut site = Site::of(3);
+    site.list(&mut world, (0..13).collect());
+    world.hosts().take(12).for_each(|host| world.boot(host));
+    assert!(!world.commits_within(30 * SECOND));
+    let began = world.last_plan().origin.as_ref().unwrap().commit.time();
+    assert!(world.machines[11].disk.commits.len() > 2, "it has recorded too little to prune anything");
+    site.list(&mut world, (0..3).collect());
+    world.boot_all();
+    world.run_for(30 * SECOND);
+    let plan = world.last_plan();
+    assert_eq!(plan.members.len(), 3);
+    assert!(plan.origin.as_ref().is_some_and(|origin| origin.commit.time() >= began), "it computes again");
+}
