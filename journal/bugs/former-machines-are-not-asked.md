@@ -29,3 +29,20 @@ The machines are asked whenever any is dropped. Their checkpoint is copied only 
 **It caused a bug.** A run that had gone on alone with a `--store` asked them at every start, since its checkpoint was not on its disk. An independent test found that. A later commit to a store now ends the asking (`former_machines_are_left_alone_…`).
 
 **Shared disks.** The same test found that a machine whose folder the launcher could see was not asked, so its host ran on and kept that folder locked. It is now asked too (`a_machine_that_is_replaced_…`).
+
+## Machines that knew better were passed over
+
+**How it showed.** A reading of the code and an independent test of the operator's tools both saw commits go back. Machines that another start had taken over answered with nothing.
+And a run without `--hosts` asked only if it lacked a checkpoint, so not after its disk was rolled back to a clean stop.
+
+**Fix.** The id now decides only whether a machine's hosts are stopped. Its records and files are always offered, and a later commit is added to the launcher's records.
+A run on one machine, even a sequential one, asks unless DIR has the folders of all hosts of the last commit.
+
+**Tests.** `former_machines_that_another_start_has_taken_over_…` and `a_run_on_the_launchers_machine_heeds_…`.
+
+**Cost.** After a clean stop, runs without `--hosts` log in to the former machines until one has committed, and wait up to 40 s for those that hang.
+
+## Slurm
+
+No fix was built. A job can start no step on another job's nodes, and sites commonly refuse `ssh` there. Asking for those nodes would submit jobs that the user has not asked for, and wait in the queue.
+Gathering each checkpoint before its line would work, but sends all state through the launcher at every commit, which is what `--store` does better.

@@ -11,4 +11,10 @@ Two names that come from paths are not joined, since a copy of a folder must not
 
 **Not mended.** Other parts are read only as a host first leads. Starts under the two names that run at the same time don't see each other's lines.
 
-**It caused a bug.** Every later copy of such a folder was joined too, as an independent test found. Now only the first path takes the empty name's id (`a_copy_leaves_its_originals_last_commit_alone_…`). So a second path is not joined, even after a move.
+**It caused a bug.** Every later copy of such a folder was joined too, as an independent test found. Now only the first path takes the empty name's id (`a_copy_leaves_its_originals_last_commit_alone_…`).
+
+**That lost commits.** A second path was not joined even after a move, so hosts started by hand went back on its commits. A reading of the code found it. A folder now remembers whether it came as a copy, and only a copy is left out.
+Tests: the last two in `renamed_runs.rs`. A second move that goes to another file system looks like a copy, and is still not joined.
+
+**With an etcd too, nothing was joined,** as an independent test of the operator's tools found: disks remembered only the id in etcd. They now remember the id in the store beside it.
+Test: `site_etcd::a_run_with_a_store_too_…`. With an etcd alone, the key that `--take-over` has left behind still leads to no later one.

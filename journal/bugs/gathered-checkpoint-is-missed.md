@@ -32,3 +32,6 @@ So were those for a partial result, for former machines, and a host's own for it
 The whole case takes minutes, so the project's test is only of what renews the wait: `a_part_of_a_long_line_shows_that_a_file_is_coming_…`.
 
 Such a stop is slower than it need be, since the first host to make an offer is asked for all that it has. Sharing files among their holders did not help, apparently because offers come one by one, and was dropped.
+
+**Hosts started by hand missed it too,** and computed from zero beside it, as an independent test of the operator's tools found. Only `warpsim run` linked it into a host's folder. Now `warpsim host` does as well.
+Test: `former_machines::a_host_that_is_started_by_hand_uses_…`.

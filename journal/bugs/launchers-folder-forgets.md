@@ -18,5 +18,7 @@ Test: `stops::a_launcher_forgets_a_store_…`.
 **And it left out `DIR/hosts`.** A launch on other machines, from the folder of a host that had been started by hand, resumed from that folder and never heard of that host's peers. An independent test saw commits go back.
 The launcher now passes on all that those folders remember, but for runs that its own last commit has ended. Test: `former_machines::a_launch_from_the_folder_of_a_host_…`.
 
-**Open.** If a launch with `--take-over` only repeats the commit that such a folder remembers, the next needs the flag again (`a_launchers_take_over_at_the_last_commit_is_used_up`). So does a later run without `--hosts`.
-Forgetting on equal times would let commits go back where the other authority came later, which is worse.
+**`--take-over` was then needed twice,** if the launch that had it only repeated the commit that such a folder remembers, or if the next run had no `--hosts`.
+Forgetting on equal times would have let commits go back where the other authority came later. So each authority now has a generation, one more than any that its leader has heard of, and that breaks the tie.
+It replaces the rule by which a repeated commit cleared only its own folder. Every launcher now keeps the time and generation of its first commit.
+Tests: `former_machines::a_launchers_take_over_…` (three), and `a_store_that_is_given_again_at_the_same_commit_is_missed_again`. Cost: `authority.json` and the heartbeats have new fields.

@@ -11,3 +11,6 @@ The others could stay up for absent hosts, but that would delay every run that h
 **Test.** That plan. The wait comes once at most, and begins within 4 s of the last fault, so over 50 s are to spare. At a load of 600 on 32 cores it took under 121 s.
 
 **Cost.** None.
+
+**With an etcd** there is someone to ask. After 30 s, a leader that has too few hosts reads the run's key. If that has a commit, it goes on like a host whose disk has taken part, and computes the result.
+It writes nothing there, so it shuts nobody out. Test: `starts::with_an_etcd_a_host_that_misses_the_whole_run_…` in the simulation. Cost: a host that is only cut off now works alone too, where it used to exit.

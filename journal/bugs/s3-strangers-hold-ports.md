@@ -59,3 +59,6 @@ But the kernel lists 4,000 UDP sockets in 0.03 s and 16,000 in 0.26 s, so a stra
 
 **The kernel is now asked for just the sockets that are aimed at the mark's port** (`sock_diag`, in `transport/src/udp_sockets.rs`), however many others there are: `a_paused_copy_is_found_among_tens_of_thousands_of_sockets`.
 Where a kernel lacks or forbids that, the first 16,384 are read as before, and beyond those a copy is found only by dialling.
+
+**Behind a firewall, still open.** No choice of port can help, since the only one that peers can reach is held. The host could only take part over connections that it makes itself.
+That needs every link and file transfer to be made in reverse on request, and a relay between two such hosts. It is possible, and was not built.

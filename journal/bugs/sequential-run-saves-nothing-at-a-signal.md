@@ -26,5 +26,10 @@ Tests: `a_sequential_runs_commit_uses_take_over_up`, and the one after it.
 
 **A commit went back** if hosts that were started by hand had meanwhile gone on under their own name. An independent test found that. The last commit now includes the parts that share an id with the run's own: `a_sequential_run_announces_nothing_below_a_part_of_the_store_that_shares_its_id`.
 
-**Still open, and not yet tried.** Under a new default name it saves its work but announces nothing without `--take-over`: `a_sequential_run_with_a_store_commits_after_a_move`.
-Repeating a launcher's last commit does not use that flag up: `a_sequential_run_that_repeats_a_launchers_last_commit_uses_take_over_up`.
+**It was silent under a new default name,** since it looked for its id only in its own part. It now shares the hosts' search (`storage/former_ids.rs`): `a_sequential_run_with_a_store_commits_after_a_move` and the two after it.
+Repeating a launcher's last commit [now uses `--take-over` up](launchers-folder-forgets.md).
+
+**It printed `commit` before it wrote `authority.json`,** as a reading of the code found. A crash between left a folder that knew nothing of its store. It now writes first, and then asks the store and etcd once more whether it is still the last:
+`a_sequential_run_prints_no_commit_that_its_folder_could_not_remember`.
+
+**A wrong key was only a warning,** as an independent test of the clients found. At its start the run now exits with status 2 where a host would: `s3::a_sequential_run_is_refused_for_a_wrong_key_too`.

@@ -13,7 +13,7 @@ use warpsim_store::{SharedStore, Store};
 
 use crate::authority::{Etcd, remembered_alone};
 use crate::storage::former_ids::{FormerIds, Listing};
-use crate::storage::shared_store::open_store;
+use crate::storage::shared_store::{check_settings, open_store};
 use crate::{Error, Settings, existing_store};
 
 /// For how long a failure is waited out. A run that is stopping has a minute in all.
@@ -31,6 +31,14 @@ impl SequentialServices {
     /// Reads the run's folder, and asks nothing of them yet.
     pub fn new(settings: Settings, simulation: &dyn Simulation) -> Result<Self, Error> {
         Ok(Self { former_ids: remembered_alone(&settings, simulation)?.ids_in_stores(), settings })
+    }
+
+    /// Fails, as a host does, if a bucket refuses the run's settings.
+    pub async fn check_bucket(&self, notify: impl Fn(String)) -> Result<(), Error> {
+        match self.used_store() {
+            Ok(Some((_, own))) if own.is_bucket() => check_settings(&own, notify).await.map(drop),
+            _ => Ok(()),
+        }
     }
 
     /// The last commit that either has, and the ids whose commits that allows for.
@@ -103,13 +111,13 @@ impl SequentialServices {
         Self::copy(disk, &store, checkpoint, is_what_if, false).await
     }
 
-    /// Commits one that has been uploaded, and has the folder `remember` the run's id. Returns whether it is the last commit even
+    /// Commits one that has been uploaded, and has the folder `remember` the run's ids in etcd and the store. Returns whether it is the last commit even
     /// then, so that its line may be printed.
     pub async fn commit(
         &self,
         disk: &Store,
         checkpoint: CheckpointId,
-        remember: impl FnOnce(Option<RunId>) -> Result<(), Error>,
+        remember: impl FnOnce([Option<RunId>; 2]) -> Result<(), Error>,
     ) -> Result<bool, Error> {
         let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
         let (last, listing) = persist(async || self.search_store().await).await?;
@@ -143,11 +151,11 @@ impl SequentialServices {
             Ok(in_etcd.is_none_or(|it| it.epoch == checkpoint.epoch && it.commit.as_ref() == Some(&commit))
                 && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time))
         };
-        let run = taken.as_ref().map(|state| state.run).or(in_store);
+        let ids = [taken.as_ref().map(|state| state.run), in_store];
         if !is_last(taken).await? {
             return Ok(false);
         }
-        remember(run)?;
+        remember(ids)?;
         // The disk may have taken any time.
         is_last(self.propose(Proposal::Read).await?).await
     }

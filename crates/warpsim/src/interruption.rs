@@ -11,7 +11,7 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use tokio::runtime::Runtime;
 use warpsim_catalog::{CheckpointId, Commit, RunId};
-use warpsim_cluster::{Error, Folder, SequentialServices, Settings, saved_name, say_if_slow};
+use warpsim_cluster::{ETCD_REFUSAL, Error, Folder, SequentialServices, Settings, saved_name, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
@@ -64,13 +64,17 @@ impl Sharing {
     }
 
     /// Gives the folder the store's latest, unless it has one as late. Returns the run's last commit, if that can be read.
-    pub fn fetch(&self) -> Option<Time> {
+    /// It fails only if the run's credentials or its bucket are refused.
+    pub fn fetch(&self) -> Result<Option<Time>, Error> {
         let Settings { out, job, .. } = &self.services.settings;
-        let here = Stores::of_run(out, job, None).ok()?;
-        let (noted, whole) = (here.interruptions(self.is_what_if).ok()?, here.whole_checkpoints().ok()?);
+        self.runtime.block_on(self.services.check_bucket(|text| display::warn(&text)))?;
+        let list = |here: Stores| here.interruptions(self.is_what_if).ok().zip(here.whole_checkpoints().ok());
+        let Some((noted, whole)) = Stores::of_run(out, job, None).ok().and_then(list) else {
+            return Ok(None);
+        };
         let latest = whole.iter().map(|(it, _)| it.checkpoint).filter(|it| noted.contains(it)).max();
         let _slow = say_if_slow("--store and --etcd to be read".into(), |text| display::warn(&text));
-        self.attempt("the run's last commit can't be read", async {
+        let last = self.runtime.block_on(async {
             for (store, checkpoint) in self.services.interruptions(self.is_what_if).await? {
                 if Some(checkpoint) < latest {
                     break;
@@ -88,7 +92,11 @@ impl Sharing {
                 }
             }
             Ok(self.services.last_commit().await?.0)
-        })
+        });
+        match last {
+            Err(Error::BadInput(why)) if why.starts_with(ETCD_REFUSAL) => Err(Error::BadInput(why)),
+            last => Ok(self.attempt("the run's last commit can't be read", async { last })),
+        }
     }
 
     /// Gives the store a checkpoint of the folder's. Returns whether that is now the run's last commit, and has been [remembered](SequentialServices::commit).
@@ -96,7 +104,7 @@ impl Sharing {
         &self,
         checkpoint: CheckpointId,
         may_commit: bool,
-        remember: impl FnOnce(Option<RunId>) -> Result<(), Error>,
+        remember: impl FnOnce([Option<RunId>; 2]) -> Result<(), Error>,
     ) -> bool {
         let commit = async {
             let disk = self.disk()?;

@@ -84,7 +84,7 @@ pub(crate) fn run(
         )
     });
     let sharing = sharing.transpose()?;
-    let shared_floor = sharing.as_ref().map_or(Time::ZERO, |it| it.fetch().unwrap_or(Time::MAX));
+    let shared_floor = sharing.as_ref().map_or(Ok(Some(Time::ZERO)), Sharing::fetch)?.unwrap_or(Time::MAX);
     let interrupted =
         signals.map_or(Ok(None), |_| Interruption::find(&out, scenario, arguments.from.is_some()))?;
     // A commit is announced only once it is saved.
@@ -99,7 +99,7 @@ pub(crate) fn run(
         Ok(lacks(BTreeSet::new())? && sharing.as_ref().map_or(Ok(true), |it| lacks(it.run_ids()))?)
     };
     let announce = |display: &Display, time, totals| -> Result<(), Failure> {
-        remember_commit(&settings()?, &*scenario.simulation, None, time)?;
+        remember_commit(&settings()?, &*scenario.simulation, [None; 2], time)?;
         display.commit(time, totals);
         Ok(())
     };
@@ -175,10 +175,10 @@ pub(crate) fn run(
                 let noted = noted.transpose().while_("storing a checkpoint")?;
                 let may_announce = stop >= floor && !must_be_silent()?;
                 let settings = settings()?;
-                let remember = |run| remember_commit(&settings, &*scenario.simulation, run, stop);
+                let remember = |ids| remember_commit(&settings, &*scenario.simulation, ids, stop);
                 let is_committed = match sharing.as_ref().zip(noted) {
                     Some((sharing, noted)) => sharing.save(noted, may_announce, remember),
-                    None => may_announce && remember(None).map(|()| true)?,
+                    None => may_announce && remember([None; 2]).map(|()| true)?,
                 };
                 let saved =
                     is_committed.then_some(stop).inspect(|&time| display.commit(time, replay.totals()));

@@ -151,16 +151,22 @@ pub fn may_lack_a_commit(
     Ok(recall_alone(settings, simulation)?.1.may_lack_a_commit(found))
 }
 
-/// Has the folder remember a sequential run's commit, with the id that the `run` has in its store or its etcd.
+/// Has the folder remember a sequential run's commit, with the ids that it has in its etcd and its store.
 pub fn remember_commit(
     settings: &Settings,
     simulation: &dyn Simulation,
-    run: Option<RunId>,
+    [in_etcd, in_store]: [Option<RunId>; 2],
     time: Time,
 ) -> Result<(), Error> {
     let (file, config) = recall_alone(settings, simulation)?;
-    let run = run.or(config.memory.run_under(config.authority)).unwrap_or(RunId(warpsim_transport::random()));
-    config.note_of_commit(run, time).map_or(Ok(()), |note| file.remember(note)).map_err(Error::other)
+    let run = in_etcd
+        .or(in_store)
+        .or(config.memory.run_under(config.authority))
+        .unwrap_or(RunId(warpsim_transport::random()));
+    config
+        .note_of_commit(run, in_store, time)
+        .map_or(Ok(()), |note| file.remember(note))
+        .map_err(Error::other)
 }
 
 /// What all folders of the run on this disk remember.

@@ -9,13 +9,15 @@ use warpsim_model::Time;
 use super::Memory;
 
 /// What an authority holds.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Latest {
     pub run: RunId,
     /// It may leave out what the epoch's plan knows already.
     pub time: Time,
     /// Its [generation](Memory::generation_of). The leader adds that, from what the disks remember.
     pub generation: u32,
+    /// The run's id in its store, if it has one. The leader adds that too.
+    pub in_store: Option<RunId>,
 }
 
 /// Why there is no answer yet.

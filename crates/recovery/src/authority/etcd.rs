@@ -70,7 +70,11 @@ impl Etcd {
             self.propose(Proposal::Renew(*id, self.wanted_allowance), cx);
         }
         let others = state.commit.filter(|commit| commit.checkpoint.epoch != *id);
-        Ok(Latest { run: state.run, time: others.map_or(Time::ZERO, |commit| commit.time()), generation: 0 })
+        Ok(Latest {
+            run: state.run,
+            time: others.map_or(Time::ZERO, |commit| commit.time()),
+            ..Latest::default()
+        })
     }
 
     /// The last commit that it held when it last answered.

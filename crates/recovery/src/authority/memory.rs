@@ -27,6 +27,8 @@ pub(super) struct Run {
     pub authority: AuthorityKind,
     floor: Time,
     generation: u32,
+    /// Its id in its store, which is another if it has an etcd too.
+    in_store: Option<RunId>,
     /// Whether only copies of folders remember it.
     is_copied: bool,
     /// The hash of the hosts file that it had by then.
@@ -49,6 +51,7 @@ pub struct Note {
     pub(crate) authority: AuthorityKind,
     pub(crate) floor: Time,
     pub(crate) generation: u32,
+    pub(crate) in_store: Option<RunId>,
     pub(crate) lines: u64,
     /// Whether a commit has been made at that time.
     pub(crate) is_committed: bool,
@@ -73,9 +76,10 @@ impl Memory {
     }
 
     /// Adds a note.
-    pub fn note(&mut self, Note { run, authority, floor, generation, lines, is_committed, machine }: Note) {
+    pub fn note(&mut self, note: Note) {
+        let Note { run, authority, floor, generation, in_store, lines, is_committed, machine } = note;
         let machines = machine.into_iter().collect();
-        let run = Run { id: run, authority, floor, generation, is_copied: false, lines, machines };
+        let run = Run { id: run, authority, floor, generation, in_store, is_copied: false, lines, machines };
         let committed = if is_committed { run.order() } else { Default::default() };
         self.merge(&Self { committed, runs: vec![run] });
     }
@@ -119,6 +123,9 @@ impl Memory {
             for run in &memory.runs {
                 match all.runs.iter_mut().find(|known| known.id == run.id) {
                     Some(known) => {
+                        if run.order() >= known.order() || known.in_store.is_none() {
+                            known.in_store = run.in_store.or(known.in_store);
+                        }
                         if run.order() >= known.order() {
                             (known.floor, known.generation, known.lines) =
                                 (run.floor, run.generation, run.lines);
@@ -158,8 +165,7 @@ impl Memory {
 
     /// The ids that the run has had in stores, each with whether only copies of folders remember it.
     pub fn ids_in_stores(&self) -> BTreeMap<RunId, bool> {
-        let runs = self.runs.iter().filter(|run| run.authority == AuthorityKind::Store);
-        runs.map(|run| (run.id, run.is_copied)).collect()
+        self.runs.iter().filter_map(|run| Some((run.in_store?, run.is_copied))).collect()
     }
 
     /// Whether a commit at this time ends any other run than this one.

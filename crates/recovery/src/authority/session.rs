@@ -98,8 +98,12 @@ impl Session {
         epoch.floor = epoch.floor.max(latest.time);
         if !matches!(epoch.standing, Standing::MayCommit(known) if known.run == latest.run) {
             let heard = self.witnesses.heard(&epoch.attendance, true, followers, cx);
-            let latest =
-                Latest { time: epoch.floor, generation: heard.memory.generation_of(latest.run), ..latest };
+            let latest = Latest {
+                time: epoch.floor,
+                generation: heard.memory.generation_of(latest.run),
+                in_store: cx.config.shared_store.then_some(self.store.run),
+                ..latest
+            };
             epoch.standing = Standing::MayResume(latest);
             self.check_synced(epoch, latest.run, &heard, cx)?;
             epoch.standing = Standing::MayCommit(latest);
@@ -131,7 +135,7 @@ impl Session {
         let heard = self.witnesses.heard(&epoch.attendance, outsiders, followers, cx);
         heard.unless_taken_over(hosts::check(&heard, cx.config), cx)?;
         // The plan has the records of the members and of the store.
-        let id_only = |run| Latest { run, time: Time::ZERO, generation: 0 };
+        let id_only = |run| Latest { run, ..Latest::default() };
         let latest = match cx.config.authority {
             AuthorityKind::Etcd => self.etcd.latest(epoch, cx)?,
             AuthorityKind::Store => id_only(self.store.run),
@@ -156,7 +160,7 @@ impl Session {
                 "{names} never answered, so a commit that no other host knows of is given up"
             ));
         }
-        let former = heard.memory.runs().iter().filter_map(|run| in_store.get(&run.id).copied()).max();
+        let former = heard.memory.ids_in_stores().keys().filter_map(|id| in_store.get(id).copied()).max();
         self.store.under_former_names = self.store.under_former_names.max(former.unwrap_or_default());
         Ok(Latest { time: latest.time.max(heard.floor).max(self.store.under_former_names), ..latest })
     }

@@ -91,10 +91,11 @@ impl Config {
     }
 
     /// What such a process is to remember of a commit before it announces it, unless the run has never left its disk.
-    pub fn note_of_commit(&self, run: RunId, floor: Time) -> Option<Note> {
+    pub fn note_of_commit(&self, run: RunId, in_store: Option<RunId>, floor: Time) -> Option<Note> {
         let (authority, lines, generation) =
             (self.authority, self.roster.lines, self.memory.generation_of(run));
-        let note = Note { run, authority, floor, generation, lines, is_committed: true, machine: None };
+        let note =
+            Note { run, authority, floor, generation, in_store, lines, is_committed: true, machine: None };
         (authority != AuthorityKind::Disk || !self.memory.is_empty()).then_some(note)
     }
 }

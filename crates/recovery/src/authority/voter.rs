@@ -64,6 +64,7 @@ impl Voter {
                 lines: config.roster.lines,
                 is_committed,
                 generation: latest.generation,
+                in_store: latest.in_store,
                 machine: self.machine,
             };
             self.knowledge.memory.note(*self.noted.insert(note));

@@ -12,8 +12,8 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
-    Folder, LOCK, LauncherId, LaunchersMemory, Settings, last_recorded, remembered_in, saved_name,
-    say_if_slow,
+    Folder, LOCK, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in,
+    saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
@@ -100,6 +100,9 @@ pub(crate) fn fetch_last_checkpoint(
     drop(slow);
     let here = gathered.sound_time(found.as_ref());
     if here < floor || !sees_all_hosts {
+        // Their later commit must not pass for a sign that this folder was removed.
+        let last = Stores::of_run(out, &settings.job, None).ok().and_then(|all| all.last_commit().ok()?);
+        admit_start(out, settings.options.until, last.map_or(floor, |last| last.time.max(floor)))?;
         signals.catch_interrupt()?;
         let recalled = former.recall(&start, (&gathered, here), floor);
         let stopped = recalled.stopped.iter().map(String::as_str).collect();

@@ -175,6 +175,8 @@ pub(crate) fn run(
     let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
     if let Some(recorder) = &recorder {
         (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
+        // The former machines' later commit must not pass for a sign that this folder was removed.
+        admit_start(out, config.settings.options.until, floor)?;
         recorder.remember_machines(&fleet, &config);
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         let has_run_here = recorder.hosts_floor > recorder.synced();

@@ -72,6 +72,15 @@ fn a_wrong_bucket_or_key_is_refused_by_name() {
 }
 
 #[test]
+fn a_sequential_run_is_refused_for_a_wrong_key_too() {
+    let (mut site, bucket) = site_and_bucket();
+    bucket.fail(|_| Some((403, "InvalidAccessKeyId")));
+    start(&mut site, &bucket, 0, "s3://bucket/runs --sequential");
+    assert_eq!(site.await_exit(0), Some(2));
+    assert!(site.stderr().contains("AWS_ACCESS_KEY_ID"));
+}
+
+#[test]
 fn an_endpoint_that_is_empty_or_has_no_scheme_is_refused_by_name() {
     for (variable, url) in [
         ("AWS_ENDPOINT_URL_S3", ""),

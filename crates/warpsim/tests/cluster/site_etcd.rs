@@ -237,8 +237,10 @@ fn a_launch_with_overwrite_that_fails_before_its_first_commit_leaves_the_old_run
     let (before, etcd) = (jobs(), Etcd::start(&mut site, "http", ""));
     etcd.allow_only_reading(&mut site);
     site.flags += " --set seed=99 --overwrite";
-    let status = launch(&mut site);
+    crate::launcher::launch(&mut site, "3", &prelude);
+    let status = site.await_exit(0);
     etcd.stop();
+    site.assert_no_process_is_left();
     assert!(status == Some(2) && site.stderr().contains("permission denied"));
     assert!(jobs() == before, "the old run is gone");
     site.flags = "--until 20us".into();
@@ -419,6 +421,31 @@ fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
     assert!(!site.disk(0).join("partial.json").exists());
     assert_eq!(run(&mut site, "40us"), Some(0));
     etcd.stop();
+}
+
+#[test]
+fn a_run_with_a_store_too_takes_back_no_commit_that_it_made_under_its_other_name() {
+    let by_hand: fn(&mut Site) = |site| site.start(0);
+    let run: fn(&mut Site) = |site| site.run(&["--workers", "1"]);
+    for [former, next] in [[by_hand, run], [run, by_hand]] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let etcd = Etcd::start(&mut site, "http", "");
+        let both = format!("{} --store {}", site.flags, site.path("store").display());
+        let (out, old) = (site.disk(0), site.path("old"));
+        let mut status_of = |start: fn(&mut Site), flags: &str| {
+            site.flags = format!("{both} {flags}");
+            start(&mut site);
+            site.await_exit(0)
+        };
+        let first = status_of(former, "--until 10us");
+        shell(&format!("cp -a {out:?} {old:?}"));
+        let second = status_of(next, "--until 30us --take-over");
+        shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
+        let statuses = [first, second, status_of(former, "--until 20us"), status_of(former, "--until 40us")];
+        etcd.stop();
+        assert_eq!(statuses, [0, 0, 2, 0].map(Some));
+        assert!(site.lines_by(0).iter().filter_map(|line| line["time_ps"].as_u64()).is_sorted());
+    }
 }
 
 const LACKS_ETCD: &str = "the etcd that keeps this run's last commit is found again, or --take-over";
