@@ -550,3 +550,12 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Windows and targets went by another path than the packets took](bugs/windows-missed-detours.md)
 - [What was true of one start was believed after it](bugs/word-outlives-its-start.md)
 - [A wormhole router's event took time in proportion to the heads that waited](bugs/wormhole-events-grew-with-senders.md)
+- [`--seeds` dropped the rows of a sweep that an earlier release had stored without it](bugs/added-seeds-drop-stored-rows.md)
+- [Default algorithms ignored that a flow keeps to one plane](bugs/defaults-ignored-pinned-planes.md)
+- [Defaults of large groups misjudged `direct`](bugs/defaults-of-large-groups-misjudged-direct.md)
+- [A failed `--overwrite` removed the only checkpoints of its own run](bugs/failed-overwrite-gives-up-its-own-runs-checkpoints.md)
+- [After a killed `--overwrite`, an earlier release's result was refused](bugs/killed-overwrite-hides-a-stored-result.md)
+- [A start that could not commit pruned the last commit's checkpoint](bugs/pruning-removed-the-last-commit.md)
+- [A launch that etcd refused kept starting its hosts again](bugs/refused-launch-restarts-for-long.md)
+- [A sequential run committed a checkpoint whose rows were gone](bugs/sequential-commit-lacked-its-rows.md)
+- [Slow runs under routings with waypoints](bugs/slow-runs-with-waypoints.md)
