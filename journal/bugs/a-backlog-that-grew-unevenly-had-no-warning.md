@@ -30,7 +30,14 @@ That version also asked for more bytes under way late than early. The condition 
 
 **The law** asks for one doubling again. It can't ask for a warning at every one. Seed 275 doubles by chance at a load of 0.18, and falls back. In the first run of seed 766 nothing has happened yet.
 So the longer run must have a warning unless the tail has levelled off by eight times the length, and so must the shorter if its own tail had begun to grow. As before, both must have one if the tail doubles twice.
-Of the seeds below 1,000, 270 and 766 still break that, where five broke the weaker law. Neither's first run shows any growth. Of the new seeds from 2,000 to 3,499, 3138 and 3448 break it. They were not looked into.
+Of the seeds below 1,000, 270 and 766 still break that, where five broke the weaker law. Neither's first run shows any growth. Of the new seeds from 2,000 to 3,499, 3138 and 3448 break it. All four were run up to 64 times as long, and no rule was changed:
+
+| seed | p99 in µs, at 1, 2, 4, 8, 16 and 64 times the length | what it is |
+| --- | --- | --- |
+| 270 | 7, 14, 38, 66, 148, 761 | An overload of about 4%. Only the first run, of 100 messages, lacks a warning. |
+| 3448 | 5, 10, 24, 59, 93, 339 | An overload of about 1%. The first two runs lack one. |
+| 766 | 16, 174, 353, 644, 640, 53 | A long spell of congestion under `dcqcn`, which begins after the first run and passes. The runs within it have a warning. |
+| 3138 | 4, 8, 15, 6, 6, 26 | The mean stays between 2.3 and 3.4, so the tail seems to double twice by chance. |
 
 **Tests.** `laws_of_warnings.rs`, `a_short_stream_that_overloads_one_scale_up_port_has_a_warning`, `most_overloads_by_very_unequal_messages_have_a_warning`, `a_list_has_a_warning_though_few_of_its_messages_overload_a_link`.
 

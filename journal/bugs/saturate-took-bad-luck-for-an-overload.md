@@ -14,4 +14,4 @@
 
 **Cost.** Loads near the limit are doubled further, since they are no longer given up early. The search of the 512 ports takes 100 core-seconds in a development build.
 
-**What is left.** That answer is still 4% low. Nothing was tried for lossy links that stall whole flows.
+**What is left.** That answer is still 4% low. Lossy links that stall whole flows have [their own entry](saturate-has-too-few-stalls.md).
