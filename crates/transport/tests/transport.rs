@@ -124,20 +124,32 @@ async fn a_host_does_not_listen_beside_a_paused_copy_of_itself() {
 /// The other hosts of a run that is starting wait 5 s for one more.
 #[tokio::test]
 async fn a_stranger_that_hangs_up_slowly_on_a_later_port_does_not_make_a_host_late() {
+    // On a busy machine the stranger may hang up so late that it is taken for a silent one.
+    tokio::task::JoinSet::from_iter((0..8).map(|_| bind_beside_a_slow_stranger())).join_all().await;
+}
+
+async fn bind_beside_a_slow_stranger() {
     let pair = Pair::new();
-    let host = &pair.hosts[HostId(1)];
+    let (host, network, mut calls) = (&pair.hosts[HostId(1)], pair.mesh(1, "a").network, 0);
     let stranger = tokio::net::TcpListener::bind(host.name.with_port(host.ports[1])).await.unwrap();
-    tokio::spawn(async move {
+    let hang_up_slowly = async {
         while let Ok(_caller) = stranger.accept().await {
+            calls += 1;
             tokio::time::sleep(Duration::from_millis(1300)).await;
         }
-    });
-    // On a busy machine the stranger may hang up so late that it is taken for a silent one.
-    for _ in 0..8 {
-        let (network, began) = (pair.mesh(1, "a").network, std::time::Instant::now());
-        network.bind().await.unwrap();
-        assert!(began.elapsed() < Duration::from_secs(5), "the host was late");
+    };
+    // Whatever holds the host's thread up holds this clock up too.
+    let five_seconds = async {
+        for _ in 0..50 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        port = network.bind() => drop(port.unwrap()),
+        () = hang_up_slowly => panic!("the stranger has failed"),
+        () = five_seconds => panic!("the host was late"),
     }
+    assert!(calls <= 2, "the stranger was asked {calls} times");
 }
 
 #[tokio::test]

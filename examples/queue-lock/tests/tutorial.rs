@@ -10,6 +10,7 @@ use tempfile::TempDir;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_queue-lock");
 const TUTORIAL: &str = include_str!("../../../docs/tutorial-model.md");
 const SHORT_HANDED: &str = "going on with 2 of 3 hosts;";
+const TRIALS: usize = 8;
 
 /// Whether some host's log has an epoch without all three.
 fn has_lacked_a_host(out: &Path) -> bool {
@@ -29,6 +30,8 @@ struct Run {
     status: Option<i32>,
     stdout: String,
     stderr: String,
+    /// Whether it also said that a host had fallen silent.
+    was_disturbed: bool,
     out: TempDir,
 }
 
@@ -46,8 +49,20 @@ impl Run {
             line.starts_with(SHORT_HANDED) && has_lacked_a_host(out.path())
                 || tells_of_a_recovery(line, out.path())
         };
+        let was_disturbed = stderr.split_inclusive('\n').any(|line| is_excused(&line));
         let stderr = stderr.split_inclusive('\n').filter(|line| is_ours(line) && !is_excused(line)).collect();
-        Self { status: output.status.code(), stdout, stderr, out }
+        Self { status: output.status.code(), stdout, stderr, was_disturbed, out }
+    }
+
+    /// A false suspicion looks like a busy machine, but comes every time. So these are as many runs as it takes to have one in
+    /// which all hosts answer.
+    fn until_undisturbed(flags: &str) -> Vec<Self> {
+        let mut runs = vec![Self::with(flags)];
+        while runs.iter().all(|run| run.was_disturbed) {
+            assert!(runs.len() < TRIALS, "a host fell silent in each of {TRIALS} runs with {flags}");
+            runs.push(Self::with(flags));
+        }
+        runs
     }
 
     fn file(&self, name: &str) -> String {
@@ -59,9 +74,10 @@ impl Run {
 #[test]
 fn the_planted_bug_is_reported_alike_however_it_is_run() {
     for way in ["--sequential", "--workers 4", "--workers 4 --optimism unbounded", "--workers 3 --hosts 3"] {
-        let run = Run::with(way);
-        assert_eq!(run.status, Some(3), "{}", run.stderr);
-        assert!(run.stderr.contains("why") && TUTORIAL.contains(&run.stderr), "{way}:\n{}", run.stderr);
+        for run in Run::until_undisturbed(way) {
+            assert_eq!(run.status, Some(3), "{}", run.stderr);
+            assert!(run.stderr.contains("why") && TUTORIAL.contains(&run.stderr), "{way}:\n{}", run.stderr);
+        }
     }
 }
 
@@ -73,7 +89,8 @@ fn once_fixed_it_runs_clean_although_speculation_shows_it_impossible_states() {
     assert!(TUTORIAL.contains(run.stdout.lines().next().unwrap()), "{}", run.stdout);
     let account: Value = serde_json::from_str(&run.file("run.json")).unwrap();
     assert!(account["suspensions"].as_u64() > Some(0));
-    for run in [run, fixed("--check-handlers"), fixed("--workers 3 --hosts 3")] {
+    let on_hosts = Run::until_undisturbed("--set planted_bug=false --workers 3 --hosts 3");
+    for run in [run, fixed("--check-handlers")].into_iter().chain(on_hosts) {
         assert_eq!(run.file("result.json"), reference.file("result.json"));
     }
 }

@@ -54,3 +54,24 @@ pub(crate) fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
     let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
     line.split_whitespace().nth(1)?.parse().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::time::{ClockId, clock_gettime};
+
+    use super::*;
+
+    /// A sound host would otherwise look starved.
+    #[test]
+    fn work_counts_as_running_and_neither_work_nor_sleep_as_waiting_for_a_core() {
+        let (me, began) = ([stat("thread-self").unwrap().pid as u32], std::time::Instant::now());
+        let worked = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let ((_, waited_before), worked_before) = (ran_and_waited(&me).unwrap(), worked());
+        let spell = Duration::from_millis(100);
+        while worked() < worked_before + spell {}
+        std::thread::sleep(spell);
+        let (least, (ran, waited), most) = (worked(), ran_and_waited(&me).unwrap(), worked());
+        assert!((least..=most).contains(&ran), "{ran:?} for {least:?}");
+        assert!(waited - waited_before + spell * 3 / 2 <= began.elapsed(), "{waited:?}");
+    }
+}

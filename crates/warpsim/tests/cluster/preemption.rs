@@ -127,6 +127,16 @@ fn a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at() {
     assert!(stop > Some(queued), "it stopped at {stop:?}, after a commit at {queued}");
 }
 
+/// Waits until each thread has been seen asleep, with no signal left for the process to take.
+fn await_each_threads_sleep(site: &mut Site, run: &Child) {
+    let is_asleep =
+        |status: String| status.contains("(sleeping)") && status.contains("ShdPnd:\t0000000000000000");
+    for thread in std::fs::read_dir(format!("/proc/{}/task", run.id())).unwrap().flatten() {
+        let status = || std::fs::read_to_string(thread.path().join("status")).ok();
+        site.wait_until("its thread sleeps", |_| status().is_none_or(is_asleep).then_some(()));
+    }
+}
+
 #[test]
 fn a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines() {
     let mut site = Site::new(Wiring::loopback(1));
@@ -136,9 +146,12 @@ fn a_run_that_has_finished_fails_if_a_signal_makes_it_drop_its_last_lines() {
     command.args(["run", SCENARIO, "--json", "--workers", "1", "--out"]).arg(site.disk(0));
     let mut run = command.stdout(writer).stderr(File::create(site.path("stderr")).unwrap()).spawn().unwrap();
     site.wait_until("it has finished", |site| site.disk(0).join("result.json").exists().then_some(()));
-    // A second Ctrl-C saves the wait of a minute.
+    // A second Ctrl-C saves the wait of a minute, unless the two are taken for one.
     for _ in 0..2 {
-        std::thread::sleep(Duration::from_secs(1));
+        // A signal wakes one thread, which then wakes another.
+        for _ in 0..2 {
+            await_each_threads_sleep(&mut site, &run);
+        }
         signal(&run.id().into(), Signal::INT);
     }
     assert_eq!(run.wait().unwrap().code(), Some(1));
