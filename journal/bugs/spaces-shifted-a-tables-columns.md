@@ -10,7 +10,7 @@
 Keeping the empty cell of a double space was weighed and dropped: in a table that was aligned by hand it would lose a value in silence.
 An independent test found that the first version refused a row of `id from to note` without its note, and missed the labels of a sorted frame. A full row now shows that each name is one word.
 
-**What is left.** A row that lacks a quantity and has a number under a later, unknown name reads like one that lacks only that remark.
+**What is left.** See [the gap in a row](a-number-slid-into-an-empty-cell.md).
 
 **Tests.** The first three of `crates/network/tests/network/table_doubts.rs`. The two of refusals failed before the fix.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Under `# times in us, sizes in kB`, a list of messages sent 30 bytes for 30,000, with no warning. So did a column `unit`, in a distribution too.
 
-**Cause.** Only the reader of distributions looked for units above its rows, and no reader for a column of them. Edge lists take no bare numbers, so they can't have this.
+**Cause.** Only the reader of distributions looked for units above its rows, and no reader for a column of them. [Edge lists had it too](units-in-other-words-were-dropped.md).
 
 **Fix.** `table_file/unit_hints.rs` finds both. A list of messages is refused at the first bare number that such a hint puts in doubt. It takes only a unit that follows the column's name or the word `unit`.
 A first version took any word after `in`. An independent test showed that it refused `# link latency in ns: 500`, and missed `# units: bytes, us`.

@@ -11,6 +11,11 @@ pub fn is_numeric(cell: &str) -> bool {
         || cell.parse::<f64>().is_ok()
 }
 
+/// Whether it is a number without a unit.
+pub fn is_bare(cell: &str) -> bool {
+    cell.replace(',', ".").parse::<f64>().is_ok()
+}
+
 /// The cell with a point for any decimal comma. In a table that `doubts_points`, a point may part thousands too.
 pub fn with_point(cell: &str, doubts_points: bool) -> Result<Cow<'_, str>, String> {
     let digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();

@@ -14,7 +14,7 @@ mod rows;
 mod spacing;
 pub mod unit_hints;
 
-pub use self::heading::{Column, Heading, Naming, words};
+pub use self::heading::{Column, Heading, Naming};
 use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
 use self::spacing::Spacing;
@@ -68,11 +68,8 @@ impl<'t, const N: usize> Table<'t, N> {
         }
         if let Some(heading) = &heading {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
-            rows.spacing = Spacing::under(
-                heading,
-                columns,
-                has_blanks && rows.any(|row| row.width() == heading.cells.len()),
-            );
+            let written = text.lines().nth(heading.line as usize - 1).unwrap_or_default();
+            rows.spacing = Spacing::under(heading, written, columns, has_blanks);
         }
         let table = Self { heading, titles: above, rows };
         table.layout().check(text, 0, columns)?;
@@ -127,7 +124,16 @@ impl<'t, const N: usize> Table<'t, N> {
     /// What may give a column's unit, apart from its name.
     pub fn unit_hint(&self, text: &'t str, column: &Column) -> Option<Hint> {
         let stated = self.lines_above(text).find_map(|line| unit_hints::in_text(line, column));
-        stated.or_else(|| unit_hints::in_heading(self.heading.as_ref()?, column))
+        stated.or_else(|| self.unit_hint_within(text, column))
+    }
+
+    /// The same in a column of units, or in the comment of the first row.
+    pub fn unit_hint_within(&self, text: &'t str, column: &Column) -> Option<Hint> {
+        self.heading.as_ref().and_then(|heading| unit_hints::in_heading(heading, column)).or_else(|| {
+            let above = self.lines_above(text).last().map_or(0, |(line, _)| line as usize);
+            let mut lines = (1..).zip(text.lines()).skip(above);
+            unit_hints::beside_row(lines.find(|(_, text)| text.contains(char::is_alphanumeric))?, column)
+        })
     }
 
     /// Whether a point may part thousands: semicolons part the cells, or one that is read has a decimal comma.

@@ -75,7 +75,7 @@ impl<'t> Rows<'t> {
         Rows {
             line: lines_before,
             free_text: self.free_text.clone(),
-            spacing: self.spacing,
+            spacing: self.spacing.clone(),
             ..Rows::parted_by(self.separator, text)
         }
     }
@@ -104,14 +104,9 @@ impl<'t> Rows<'t> {
         }
         let has_one =
             |cell: &str| cell.split_once(',').is_some_and(|(whole, _)| whole.parse::<f64>().is_ok());
-        self.any(|row| places.iter().any(|&place| has_one(row.cell(place))))
-    }
-
-    /// Whether any row that is left passes a test.
-    pub fn any(&self, test: impl Fn(&Row) -> bool) -> bool {
         let mut rows = Rows { lines: self.lines.clone(), ..self.continued(self.text, self.line) };
         while let Ok(Some(row)) = rows.next() {
-            if test(&row) {
+            if places.iter().any(|&place| has_one(row.cell(place))) {
                 return true;
             }
         }
@@ -153,7 +148,9 @@ impl<'t> Rows<'t> {
         let cells: Cells = cells.filter(|cell| !(has_blanks && cell.is_empty())).collect();
         if has_blanks {
             let fix = "part the cells by commas, or fill them all and write each name as one word";
-            self.spacing.check(&cells).map_err(at(line, fix))?;
+            self.spacing
+                .check(&cells, text, || Self::parted_by(self.separator, self.text))
+                .map_err(at(line, fix))?;
         }
         let is_cut = !comment.is_empty()
             && cells.last().is_some_and(|last| last.starts_with(char::is_alphabetic))

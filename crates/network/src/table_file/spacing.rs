@@ -1,43 +1,121 @@
 //! Blanks can't show an empty cell, or tell a name of two words from two names. So among them, the cells of a row that
 //! is shorter than its heading may belong to other columns than their places say.
 
-use super::heading::{Column, Heading};
+use std::ops::Range;
+use std::sync::OnceLock;
 
-#[derive(Clone, Copy, Default)]
+use foldhash::HashSet;
+
+use super::cell::is_bare;
+use super::heading::{Column, Heading};
+use super::rows::Rows;
+
+#[derive(Clone, Default)]
 pub struct Spacing {
+    /// The heading's line, and where in it each name stands.
+    line: u32,
+    names: Vec<Range<usize>>,
+    /// Whether blanks part the whole table, and not only some of its rows.
+    has_blanks: bool,
     width: usize,
     required: usize,
     /// How many of the heading's cells name a column that is read, and how many of those stand before any other.
     known: usize,
     leading: usize,
-    /// From how many cells on a row has all that are read. That is known if another row shows that each name is one word.
-    enough: usize,
+    /// The place of the last column that is read.
+    last: usize,
+    /// The cells of the full rows: the place of each, and whether it is a bare number. Only a doubtful row needs them.
+    kinds: OnceLock<HashSet<(usize, bool)>>,
 }
 
 impl Spacing {
-    pub fn under<const N: usize>(heading: &Heading<N>, columns: &[Column; N], has_full_row: bool) -> Self {
+    pub fn under<const N: usize>(
+        heading: &Heading<N>,
+        written: &str,
+        columns: &[Column; N],
+        has_blanks: bool,
+    ) -> Self {
         let width = heading.cells.len();
-        let last = heading.columns.iter().flatten().map(|&(place, _)| place).max();
         Self {
-            enough: last.filter(|_| has_full_row).map_or(width, |last| last + 1),
+            line: heading.line,
+            names: extents(&written.replacen('#', " ", 1)),
+            has_blanks,
             width,
             required: columns.iter().filter(|column| column.is_required).count(),
             known: width - heading.others().count(),
             leading: heading.others().next().unwrap_or(width),
+            last: heading.columns.iter().flatten().map(|&(place, _)| place).max().unwrap_or(0),
+            kinds: OnceLock::new(),
         }
     }
 
     /// A row may leave off remarks at its end, and quantities too if those that it has are told by their units.
-    pub fn check(&self, cells: &[&str]) -> Result<(), String> {
-        let (count, width) = (cells.len(), self.width);
-        let is_bare = |cell: &&str| cell.replace(',', ".").parse::<f64>().is_ok();
-        let may_be_shifted = || self.leading < self.known.min(count);
-        let may_have_a_gap = || count < self.known && cells.iter().skip(self.required).any(is_bare);
-        if count < self.enough && (may_be_shifted() || may_have_a_gap()) {
+    pub fn check<'t>(
+        &self,
+        cells: &[&str],
+        written: &str,
+        table: impl Fn() -> Rows<'t>,
+    ) -> Result<(), String> {
+        let (count, width, last) = (cells.len(), self.width, self.last);
+        if count >= width {
+            return Ok(());
+        }
+        let kinds = || self.kinds.get_or_init(|| self.kinds_in(table()));
+        // A full row shows that each name is one word.
+        let may_be_shifted =
+            self.leading < self.known.min(count) && (count <= last || !self.has_blanks || kinds().is_empty());
+        let may_lack_a_quantity =
+            count < self.known && cells.iter().skip(self.required).any(|it| is_bare(it));
+        let fits_later =
+            |by| (last..count).all(|place| kinds().contains(&(place + by, is_bare(cells[place]))));
+        let may_have_a_gap = || match self.aligned_places(written).filter(|places| places.len() == count) {
+            Some(places) => places.into_iter().zip(0..=last).any(|(place, own)| place != own),
+            None => {
+                last >= self.required
+                    && count > last
+                    && is_bare(cells[last])
+                    && (1..=width - count).any(fits_later)
+            }
+        };
+        if may_be_shifted || may_lack_a_quantity || may_have_a_gap() {
             return Err(format!(
                 "it has {count} fields and the heading has {width} words, so spaces can't tell which is which"
             ));
         }
         Ok(())
     }
+
+    /// For a row that is padded so that each cell begins or ends where a name does, the places of those names.
+    fn aligned_places(&self, written: &str) -> Option<Vec<usize>> {
+        if self.names.len() != self.width || !written.trim().contains("  ") {
+            return None;
+        }
+        let place = |cell: Range<usize>| {
+            self.names.iter().position(|name| name.start == cell.start || name.end == cell.end)
+        };
+        extents(written).into_iter().map(place).collect()
+    }
+
+    fn kinds_in(&self, mut rows: Rows) -> HashSet<(usize, bool)> {
+        let mut kinds = HashSet::default();
+        rows.skip_to(self.line + 1);
+        while let Ok(Some(row)) = rows.next() {
+            if row.width() == self.width {
+                kinds.extend(row.cells.iter().map(|cell| is_bare(cell)).enumerate());
+            }
+        }
+        kinds
+    }
+}
+
+/// Where each word of a line stands, in characters. A unit in brackets belongs to the word before it.
+fn extents(line: &str) -> Vec<Range<usize>> {
+    let mut extents = Vec::<Range<usize>>::new();
+    for (place, c) in line.chars().enumerate().filter(|(_, c)| !c.is_whitespace()) {
+        match extents.last_mut().filter(|word| word.end == place || "([".contains(c)) {
+            Some(word) => word.end = place + 1,
+            None => extents.push(place..place + 1),
+        }
+    }
+    extents
 }

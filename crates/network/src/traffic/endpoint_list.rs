@@ -34,11 +34,11 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
         if table.heading.is_none() {
             table = Table::from_line(text, 1);
         }
-        let (mut spans, mut labels, mut has_heading) = (Vec::new(), Vec::new(), table.heading.is_some());
+        let (mut spans, mut labels, mut is_a_series) = (Vec::new(), Vec::new(), false);
         while let Some(row) = table.rows.next()? {
             // That is what pandas writes above a series that has no name.
             if spans.is_empty() && row.cells[..] == ["", "0"] {
-                has_heading = true;
+                is_a_series = true;
             } else {
                 labels.push(
                     number(row.cells[0]).ok().filter(|_| row.width() == 2).map(|label| (label, row.line)),
@@ -46,8 +46,9 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
             }
             row.filled().try_for_each(|cell| add_spans(cell, &mut spans)).map_err(at(row.line, FORM))?;
         }
-        if has_heading {
-            check_labels(Option::<Vec<_>>::from_iter(labels).unwrap_or_default())?;
+        let labels = Option::<Vec<_>>::from_iter(labels).unwrap_or_default();
+        if is_a_series || table.heading.is_some() && labels.len() > 1 {
+            check_labels(labels, !is_a_series && table.heading.is_some_and(|heading| heading.is_comment))?;
         }
         return Ok(spans);
     };
@@ -73,12 +74,13 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
 }
 
 /// R and pandas put its number before each row, and give that column no name. These are the first cells, with their lines.
-fn check_labels(mut labels: Vec<(u64, u32)>) -> Result<(), Flaw> {
+/// A frame that was filtered keeps its former numbers, so any will do. Neither program writes its heading as a comment,
+/// so under one they must count the rows.
+fn check_labels(mut labels: Vec<(u64, u32)>, is_under_a_comment: bool) -> Result<(), Flaw> {
     labels.sort_unstable();
+    let count_from = |first| first <= 1 && labels.iter().zip(first..).all(|(label, count)| label.0 == count);
     match labels[..] {
-        [(first @ 0..=1, line), _, ..]
-            if labels.iter().zip(first..).all(|(label, count)| label.0 == count) =>
-        {
+        [(first, line), ..] if !is_under_a_comment || count_from(first) => {
             let fix = "name both columns, or take out the heading if both have endpoints";
             Err(at(line, fix)("the first column has no name, and may count the rows".into()))
         }

@@ -2,16 +2,13 @@
 
 use warpsim_model::Bytes;
 
-use crate::table_file::{Column, Naming, Table, cell, unit_hints, words};
+use crate::table_file::{Column, Naming, Table, cell, unit_hints};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                         in ascending order and ending at 1 or 100";
 const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packets or \"1B\" for bytes";
 const HEADING: &str = "begin with a heading that calls one column `size` and one `cdf`";
-
-/// Units whose bytes only the scenario can tell.
-const COUNTED: [&str; 7] = ["packet", "pkt", "flit", "cell", "segment", "frame", "bit"];
 
 const SIZE: usize = 0;
 const COLUMNS: [Column; 2] = [
@@ -61,7 +58,7 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     }
     let unit = unit.map(|unit| unit.0).or_else(|| unit_of_column(&table));
     if unit.is_none() {
-        check_lines_above(text, &table)?;
+        check_hints(text, &table)?;
     }
     let (places, doubts_points) = (table.places(), table.doubts_points());
     let doubts_sizes = doubts_points || unit.is_none_or(|unit| unit == 1) && table.doubts_points_in_counts();
@@ -124,41 +121,12 @@ fn unit_of_column(table: &Table<2>) -> Option<u64> {
     COLUMNS[SIZE].naming(first).and_then(Naming::unit).or_else(|| cell::size_unit(word?))
 }
 
-/// Refuses to take the sizes for bytes if a line above them hints at another unit.
-fn check_lines_above<'t>(text: &'t str, table: &Table<'t, 2>) -> Result<(), Flaw> {
-    let (mut multiple, mut counted, mut says_bytes) = (None, None, false);
-    for (line, text) in table.lines_above(text) {
-        let words = [vec![""], words(text), vec![""]].concat();
-        let says = |part| text.to_lowercase().contains(part);
-        let (converts, names_a_unit) = (says("multiply") || says("multiplied"), says("units of"));
-        // One that follows a number is that number's, as in `mean 3 kB`, and unlike `in units of 1 kB`.
-        for &[_, word, next] in words
-            .array_windows::<3>()
-            .filter(|[before, ..]| converts || names_a_unit || !cell::is_numeric(before))
-        {
-            let lower = word.to_lowercase();
-            let singular = lower.strip_suffix('s');
-            let thing = singular.or(next.eq_ignore_ascii_case("count").then_some(&lower));
-            if singular.unwrap_or(&lower) == "byte" {
-                says_bytes |= !converts;
-            } else if lower.contains("byte") || !cell::is_numeric(word) && is_multiple(word) {
-                multiple.get_or_insert((line, word));
-            } else if thing.is_some_and(|thing| COUNTED.contains(&thing)) {
-                counted.get_or_insert((line, word));
-            }
-        }
-    }
-    let hint = multiple.or(counted.filter(|_| !says_bytes)).map(|(line, word)| (line, word.to_owned()));
-    let hint = hint.or_else(|| unit_hints::in_heading(table.heading.as_ref()?, &COLUMNS[SIZE]));
-    hint.map_or(Ok(()), |(line, word)| {
+/// Refuses to take the sizes for bytes if the file hints at another unit.
+fn check_hints<'t>(text: &'t str, table: &Table<'t, 2>) -> Result<(), Flaw> {
+    let hint = unit_hints::of_any_size(table.lines_above(text));
+    hint.or_else(|| table.unit_hint_within(text, &COLUMNS[SIZE])).map_or(Ok(()), |(line, word)| {
         Err(at(line, UNIT)(format!("`{word:.40}` may be the unit of the sizes")))
     })
-}
-
-/// Whether it is a unit of several bytes or bits.
-fn is_multiple(word: &str) -> bool {
-    let prefix = ["bits", "bit", "b"].iter().find_map(|bits| word.strip_suffix(bits));
-    cell::size_unit(word).or_else(|| cell::size_unit(&format!("{}B", prefix?))) > Some(1)
 }
 
 fn number(word: &str, doubts_points: bool) -> Result<f64, String> {

@@ -36,7 +36,91 @@ fn a_short_row_among_spaces_is_read_if_it_has_one_meaning() {
 fn the_numbers_of_a_lists_rows_are_not_taken_for_endpoints() {
     let cases = ["\"endpoint\"\n\"1\" 5\n\"2\" 7\n\"3\" 6", " endpoint\n0 5\n2 7\n1 6", ",0\n0,4\n1,5"];
     assert_refused(|text| ring("file = 'list'", text), &cases.map(|text| (text, 2, "may count the rows")));
-    ring("file = 'list'", "endpoint\n0 1\n2 3").build().unwrap();
+}
+
+#[test]
+fn the_labels_of_a_filtered_frame_are_not_taken_for_endpoints() {
+    let cases = [
+        ",0\n4,1\n6,2",
+        ",0\n4,1",
+        "   endpoint\n4         1\n6         2",
+        "\"endpoint\"\n\"2\" 1\n\"4\" 3",
+        "endpoint\n0 1\n2 3",
+    ];
+    assert_refused(|text| ring("file = 'list'", text), &cases.map(|text| (text, 2, "may count the rows")));
+}
+
+#[test]
+fn rows_of_several_endpoints_are_read_if_they_can_have_no_labels() {
+    let sent = |text| messages(&ring("file = 'list'", text));
+    for text in
+        ["0 1\n2 3", "# endpoints\n0 1\n2 3", "endpoint\n0 1 2 3", "endpoint\n0 1\n2\n3", ",0\n,1\n,2\n,3"]
+    {
+        assert_eq!(sent(text), sent("0-3"), "{text}");
+    }
+}
+
+#[test]
+fn a_number_does_not_slide_into_an_empty_cell_among_spaces() {
+    let cases = [
+        "from to bw_Gbps length\n0 1 3\n1 2 400 3",
+        "from to bw_Gbps length note\n0 1 3 old\n1 2 400 3 new",
+        "from to port bw_Gbps length\n0 1 400 3\n1 2 7 400 3",
+        "from  to  bw_Gbps  length\n0     1            3",
+        "from  to  bw_Gbps  length\n   0   1                3",
+    ];
+    assert_refused(graph, &cases.map(|text| (text, 2, "spaces can't tell")));
+    for text in [
+        "from  to  bw_Gbps  length\n0     1   25\n1     2   400      3",
+        "from to bw_Gbps length note\n0 1 25 3\n1 2 400 3 new",
+        "from to bw length\n0 1 25Gbps\n1 2 400Gbps 3",
+    ] {
+        assert_same(text, "0,1,25Gbps\n1,2,400Gbps");
+    }
+}
+
+#[test]
+fn a_comment_gives_a_unit_however_it_is_worded() {
+    let cases = [
+        "# times in us, 4 ranks",
+        "# times in us (2027-01-09)",
+        "# microsecond timestamps",
+        "# in microseconds",
+        "# 4 ranks, all values in ns",
+        "# sizes in KiB (1024 bytes)",
+        "# time in cycles",
+        "# time (clock cycles)",
+        "# sizes are in flits",
+        "5,0,1,10 # times in us",
+    ];
+    assert_refused(|top| trace(&format!("{top}\n5,0,1,10")), &cases.map(|top| (top, 1, "may give the unit")));
+    assert_refused(distribution, &[("1 0 # sizes in KB\n200 1", 1, "`KB` may")]);
+}
+
+#[test]
+fn a_unit_of_something_else_is_passed_over() {
+    for text in [
+        "Buffer size (MB),32\ntime_ps,src,dst,size\n5,0,1,10",
+        "# sizes of packets, start of step 3\n5,0,1,10",
+        "# message sizes, sent in packets of 4 kB\n5,0,1,10",
+        "# Austin, US\n# link latency in ns\n5,0,1,10",
+        "5,0,1,10 # starts a microsecond before the rest, size 0.01 kB",
+    ] {
+        assert_eq!(messages(&trace(text)), [[5, 0, 1, 10]], "{text}");
+    }
+}
+
+#[test]
+fn an_edge_lists_column_of_units_is_not_dropped() {
+    let cases = [
+        "from,to,latency_ns,unit\n0,1,5,us",
+        "from,to,lat,unit\n0,1,5,us",
+        "from,to,value,Units\n0,1,25,Gbps",
+    ];
+    assert_refused(graph, &cases.map(|text| (text, 2, "may be the unit of the link's")));
+    for unit in ["ns", "", "4", "rack"] {
+        assert_same(&format!("from,to,latency_ns,unit\n0,1,5,{unit}"), "0,1,5ns");
+    }
 }
 
 #[test]

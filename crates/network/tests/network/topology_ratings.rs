@@ -151,3 +151,19 @@ fn graphml_keys_of_one_name_are_one_attribute() {
         assert_same(&text, "0,1,500ns\n1,2,12.5ns\n2,0,9ns");
     }
 }
+
+#[test]
+fn graphml_keys_of_one_name_must_agree_on_a_default_that_is_used() {
+    let text = |name: &str, one: &str, other: &str| {
+        format!(
+            "<graphml><key id='a' attr.name='{name}'><default>{one}</default></key>
+             <key id='b' attr.name='{name}'><default>{other}</default></key>
+             <graph><node id='0'/><node id='1'/><edge source='0' target='1'/></graph></graphml>"
+        )
+    };
+    assert_refused(&text("latency_ns", "9", "500"), "the defaults `9` and `500`");
+    assert_refused(&text("type", "switch", "host"), "the defaults `switch` and `host`");
+    assert_same(&text("latency_ns", "9", "9.0"), "0,1,9ns");
+    assert_same(&text("latency_ns", "", "9"), "0,1,9ns");
+    assert_same(&text("colour", "red", "blue"), "0,1");
+}

@@ -8,7 +8,7 @@ use super::fields::Fields;
 /// A name and a value. One whose value is empty is as good as absent.
 pub type Attribute<'a> = (&'a str, &'a str);
 
-const KIND_KEYS: [&str; 4] = ["kind", "type", "role", "function"];
+pub const KIND_KEYS: [&str; 4] = ["kind", "type", "role", "function"];
 const ENDPOINT_KINDS: [&str; 6] = ["endpoint", "host", "server", "gpu", "nic", "compute"];
 const ROUTER_KINDS: [&str; 4] = ["router", "switch", "leaf", "spine"];
 

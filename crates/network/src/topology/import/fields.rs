@@ -9,7 +9,7 @@ use warpsim_model::Time;
 
 use super::builder::Builder;
 use super::rating::{self, Rating};
-use crate::table_file::{Column, Naming, cell};
+use crate::table_file::{Column, Naming, cell, unit_hints};
 
 const OF_LINKS: &[&str] = &["link", "cable", "wire", "one", "way", "oneway", "propagation", "in"];
 pub const LATENCY: Column = Column {
@@ -70,6 +70,8 @@ struct Source {
     is_certain: bool,
     /// The places of the names that come close.
     suggested: Vec<usize>,
+    /// The places of fields such as `unit`.
+    units: Vec<usize>,
 }
 
 pub struct Fields<'a> {
@@ -99,9 +101,18 @@ impl<'a> Fields<'a> {
             let is_close =
                 |&place: &usize| columns[0].is_suggested_by(names[place]) || has_odd_unit(names[place]);
             source.suggested = doubtful.filter(is_close).collect();
+            source.units = (0..names.len())
+                .filter(|&place| unit_hints::has_units_of(names[place], &columns[1]))
+                .collect();
             Ok::<_, String>(source)
         };
         Ok(Self { names, sources: [source(&QUANTITIES[0])?, source(&QUANTITIES[1])?] })
+    }
+
+    /// Whether a field of this name can give a link's latency or bandwidth.
+    pub fn is_read(name: &str) -> bool {
+        let mut columns = QUANTITIES.iter().flat_map(|quantity| &quantity.columns);
+        columns.any(|column| column.naming(name).is_some_and(|naming| naming != Naming::InUnknownUnit))
     }
 
     /// From a value for each name. `with_point` gives one a point for any other decimal mark.
@@ -123,6 +134,15 @@ impl<'a> Fields<'a> {
                 }
                 named = named.filter(|_| does_fit);
             }
+            let what = columns[0].names[0];
+            if let Some(&place) =
+                source.units.iter().find(|&&place| is_dropped(values[place], &columns[0], named, values))
+            {
+                return Err(format!(
+                    "`{:.40}` in `{:.40}` may be the unit of the link's {what}: name that like `{example}`, and take this out",
+                    values[place], self.names[place]
+                ));
+            }
             if let Some((place, unit)) = named {
                 if !values[place].is_empty() {
                     read(&mut rating, &with_point(values[place])?, unit)
@@ -130,9 +150,8 @@ impl<'a> Fields<'a> {
                 }
                 continue;
             }
-            let what = columns[0].names[0];
             for (place, (name, value)) in self.names.iter().zip(values).enumerate() {
-                let is_bare = value.replace(',', ".").parse::<f64>().is_ok();
+                let is_bare = cell::is_bare(value);
                 if source.suggested.contains(&place) && (is_bare || fits(value)) {
                     return Err(format!(
                         "`{name:.40}` may be the link's {what}: if so, name it like `{example}`, and if not, take it out"
@@ -150,6 +169,16 @@ impl<'a> Fields<'a> {
         }
         Ok(rating)
     }
+}
+
+/// Whether a `word` is a unit of this column, and may be that of a bare number which is not read in it.
+fn is_dropped(word: &str, column: &Column, named: Option<(usize, Option<u64>)>, values: &[&str]) -> bool {
+    let stated = column.unit.filter(|_| word.starts_with(char::is_alphabetic)).and_then(|unit| unit(word));
+    stated.is_some()
+        && match named {
+            Some((place, unit)) => cell::is_bare(values[place]) && unit.is_some() && unit != stated,
+            None => values.iter().any(|value| cell::is_bare(value)),
+        }
 }
 
 /// A field that has a latency or a bandwidth for one link means that for all.

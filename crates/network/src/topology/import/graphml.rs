@@ -3,12 +3,16 @@
 use foldhash::{HashMap, HashSet};
 use roxmltree::{Document, Node as Element, ParsingOptions};
 
-use super::attributed::{Attribute, Graph};
+use super::attributed::{Attribute, Graph, KIND_KEYS};
 use super::builder::{Builder, number};
+use super::fields::Fields;
 use crate::text_file::{Flaw, LineIndex, at};
 
 const FORM: &str = "give one `graph` of `node`s and `edge`s, whose `latency` and `bandwidth` have units, \
                     or are named as in `latency_ns`";
+const ONE_DEFAULT: &str = "give them the same default, or this element a value of its own";
+
+const ZOO_SPEEDS: [&str; 3] = ["LinkSpeedRaw", "LinkSpeed", "LinkSpeedUnits"];
 
 /// The bytes that a file's own entities may stand for, all together.
 const MOST_EXPANDED: usize = 1 << 26;
@@ -32,7 +36,11 @@ pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw>
     // A node that holds a graph is only a box around other nodes.
     let elements = Vec::from_iter(all("node").filter(|&node| children(node, "graph").next().is_none()));
     let ids = Vec::from_iter(elements.iter().map(|node| node.attribute("id").unwrap_or_default()));
-    let data = Vec::from_iter(elements.iter().map(|&node| attributes(node, &keys)));
+    let tells_kind =
+        |name: &str| endpoint_prefix.is_none() && KIND_KEYS.contains(&name.to_lowercase().as_str());
+    let data =
+        elements.iter().map(|&node| attributes(node, &keys, tells_kind).map_err(at(line(node), ONE_DEFAULT)));
+    let data = data.collect::<Result<Vec<_>, _>>()?;
     let labels = Vec::from_iter(elements.iter().zip(&data).filter_map(|(&node, data)| label(node, data)));
     // Ids such as `n0` are the writer's, and the labels are the user's.
     let are_labelled =
@@ -55,7 +63,8 @@ pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw>
             Some(given) => ["true", "1"].iter().any(|yes| yes.eq_ignore_ascii_case(given.trim())),
             None => edge.parent().and_then(|graph| graph.attribute("edgedefault")) == Some("directed"),
         };
-        let data = with_one_speed(attributes(edge, &keys));
+        let is_read = |name: &str| Fields::is_read(name) || ZOO_SPEEDS.contains(&name);
+        let data = with_one_speed(attributes(edge, &keys, is_read).map_err(at(line(edge), ONE_DEFAULT))?);
         graph
             .add_edge([end("source")?, end("target")?], &borrowed(&data), is_directed, line(edge))
             .map_err(|problem| blame(edge, problem))?;
@@ -89,7 +98,11 @@ fn text_of(element: Element) -> String {
 }
 
 /// Those of a node or an edge, with the defaults of their `keys`. networkx gives a name a key for each type of value.
-fn attributes<'a>(element: Element, keys: &[Element<'a, '_>]) -> Vec<(&'a str, String)> {
+fn attributes<'a>(
+    element: Element,
+    keys: &[Element<'a, '_>],
+    is_read: impl Fn(&str) -> bool,
+) -> Result<Vec<(&'a str, String)>, String> {
     let applies =
         |key: &&Element| key.attribute("for").is_none_or(|tag| tag == "all" || element.has_tag_name(tag));
     let keys = keys
@@ -102,17 +115,29 @@ fn attributes<'a>(element: Element, keys: &[Element<'a, '_>]) -> Vec<(&'a str, S
     }
     let given = keys.clone().filter_map(|(name, key)| Some((name, data.remove(&key.attribute("id"))?)));
     let mut values = Vec::from_iter(given.map(|(name, given)| (name, text_of(given))));
-    let mut names = HashSet::from_iter(values.iter().map(|&(name, _)| name));
+    let (own, mut taken) = (HashSet::from_iter(values.iter().map(|&(name, _)| name)), HashMap::default());
     let defaults = keys.filter_map(|(name, key)| Some((name, text_of(children(key, "default").next()?))));
-    values.extend(defaults.filter(|&(name, _)| names.insert(name)));
+    for (name, value) in defaults.filter(|(name, value)| !own.contains(name) && !value.is_empty()) {
+        let differs =
+            |first: &str| first != value && !first.parse().is_ok_and(|it: f64| value.parse() == Ok(it));
+        match values.get(*taken.entry(name).or_insert(values.len())) {
+            None => values.push((name, value)),
+            Some((_, first)) if differs(first) && is_read(name) => {
+                return Err(format!(
+                    "the keys called `{name:.40}` have the defaults `{first:.40}` and `{value:.40}`"
+                ));
+            }
+            Some(_) => {}
+        }
+    }
     values.retain(|(_, value)| !value.is_empty());
-    values
+    Ok(values)
 }
 
 /// The Topology Zoo has a speed in bits a second, or as a number and a prefix, or in both ways.
 fn with_one_speed(mut data: Vec<(&str, String)>) -> Vec<(&str, String)> {
     let mut take = |name| data.iter().position(|it| it.0 == name).map(|place| data.remove(place).1);
-    match ["LinkSpeedRaw", "LinkSpeed", "LinkSpeedUnits"].map(&mut take) {
+    match ZOO_SPEEDS.map(&mut take) {
         [Some(raw), ..] => data.push(("bandwidth_bps", raw)),
         [None, Some(count), Some(prefix)] => {
             data.push(("LinkSpeed", format!("{count}{}bps", prefix.replace('K', "k"))))
