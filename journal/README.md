@@ -559,3 +559,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launch that etcd refused kept starting its hosts again](bugs/refused-launch-restarts-for-long.md)
 - [A sequential run committed a checkpoint whose rows were gone](bugs/sequential-commit-lacked-its-rows.md)
 - [Slow runs under routings with waypoints](bugs/slow-runs-with-waypoints.md)
+- [A number slid into an empty cell among spaces](bugs/a-number-slid-into-an-empty-cell.md)
+- [Of two GraphML defaults, the first won](bugs/graphml-defaults-that-disagree.md)
+- [The labels of a filtered frame became endpoints](bugs/labels-of-a-filtered-frame-became-endpoints.md)
+- [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
+- [A unit was dropped if its comment was worded otherwise](bugs/units-in-other-words-were-dropped.md)

@@ -48,7 +48,7 @@ async fn run(input: &[u8]) {
             DataFile::check(id, excerpt.bytes().clone()).expect("an excerpt is sound");
         }
     }
-    _ = store.prune(&Retention { from: CHECKPOINT.time, last_two: [None; 2] }).await;
+    _ = store.prune(&Retention { from: CHECKPOINT.time, last_two: [None; 2], committed: None }).await;
 }
 
 fn seeds() -> Vec<Vec<u8>> {

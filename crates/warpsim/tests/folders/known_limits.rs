@@ -3,6 +3,20 @@
 use std::process::Command;
 
 use crate::desk::{Desk, WARPSIM};
+use crate::failing_writes::{self, call_with_fault};
+
+// Expected to fail: a table that is removed just before the rename is put back after it, unless the run is killed by then.
+#[test]
+#[should_panic(expected = "the result lacks a table")]
+fn a_run_that_is_killed_as_it_publishes_leaves_no_result_without_a_removed_table() {
+    let desk = failing_writes::desk();
+    desk.write("before-result", "rm out/tables/links.parquet");
+    desk.write("after-result", "exit 1");
+    call_with_fault(&desk, "run design.toml --sequential --out out", ("result", ""), 1).unwrap();
+    let [result, table] =
+        ["out/result.json", "out/tables/links.parquet"].map(|file| desk.path(file).exists());
+    assert!(table || !result, "the result lacks a table");
+}
 
 // Expected to fail: a secret is judged by its looks, and the hash of a word looks random.
 #[test]
