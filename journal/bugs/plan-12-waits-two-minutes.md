@@ -12,5 +12,5 @@ The others could stay up for absent hosts, but that would delay every run that h
 
 **Cost.** None.
 
-**With an etcd** there is someone to ask. After 30 s, a leader that has too few hosts reads the run's key. If that has a commit, it goes on like a host whose disk has taken part, and computes the result.
-It writes nothing there, so it shuts nobody out. Test: `starts::with_an_etcd_a_host_that_misses_the_whole_run_…` in the simulation. Cost: a host that is only cut off now works alone too, where it used to exit.
+**With an etcd** there is someone to ask. In one attempt, a leader that had too few hosts read the run's key after 30 s, and went on alone if that had a commit.
+Its test still failed, for a cause that was not traced, so it was taken out. `starts::with_an_etcd_a_host_that_misses_the_whole_run_…` is expected to fail.

@@ -9,7 +9,7 @@ Several searches of the default length were stopped after 330 s on a busy machin
 
 **Cause.** Such a backlog walks at random in steps of a timeout. A confirming run has 64 timeouts or so, and an error of 2% takes about 5,000 stalls. The bounds for a flow's chance delays go by the step of one message.
 
-**What was tried.** A last stage read the stalls from the latencies of the heaviest carried run. It sized its runs for them, and stepped away from the answer until it had a load on either side. The code is on the branch `saturate-stalls`.
+**What was tried.** A last stage read the stalls from the latencies of the heaviest carried run. It sized its runs for them, and stepped away from the answer until it had a load on either side. The code is in the history, at `4d40133b`.
 
 | flows that never run dry | before | with that stage |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ use std::time::Duration;
 use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
-use super::{AuthorityKind, Holdup, Latest, Proposal, RunState};
+use super::{Holdup, Latest, Proposal, RunState};
 use crate::context::Context;
 use crate::leader::epoch::Epoch;
 use crate::leader::followers::Followers;
@@ -75,21 +75,6 @@ impl Etcd {
             time: others.map_or(Time::ZERO, |commit| commit.time()),
             ..Latest::default()
         })
-    }
-
-    /// The last commit that it held when it last answered.
-    pub fn last_commit(&self) -> Option<Time> {
-        Some(self.state.as_ref()?.commit.as_ref()?.time())
-    }
-
-    /// Asks whether other hosts have committed, if this leader has yet to start an epoch there. It shuts nobody out.
-    pub fn look_for_commit(&mut self, cx: &mut Context) {
-        if cx.config.authority == AuthorityKind::Etcd
-            && self.started.is_none()
-            && self.last_commit().is_none()
-        {
-            self.propose(Proposal::Read, cx);
-        }
     }
 
     /// Makes a commit, which all members have recorded, the latest. It is repeated until it succeeds.

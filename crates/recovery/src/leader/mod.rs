@@ -212,9 +212,6 @@ impl Leader {
             view.store = None;
             cx.out.act(Action::ListStore(view.epoch, Some(former)));
         }
-        if view.may_be_too_late(cx) {
-            self.authority.etcd.look_for_commit(cx);
-        }
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
                 view.advance(&self.followers, &self.evictions, &self.authority, cx).map_err(Ending::Failed)?

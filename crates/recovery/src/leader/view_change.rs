@@ -102,7 +102,7 @@ impl ViewChange {
         let has_kept_files = |host| followers[&host].status.has_kept_files && evictions.is_leaving(host);
         let is_due = awaited.iter().all(|&host| evictions.contains(host) && !has_kept_files(host))
             && self.store.is_some();
-        if !is_due || !self.has_waited_enough(followers, &reports, authority, cx)? {
+        if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
             return Ok(None);
         }
         let plan = self.plan(followers, &reports, evictions, authority, cx);
@@ -117,11 +117,6 @@ impl ViewChange {
         let should_wait =
             are_many || is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
-    }
-
-    /// Whether the other hosts have been away for so long that they may have finished the run.
-    pub fn may_be_too_late(&self, cx: &Context) -> bool {
-        cx.config.until.is_none() && cx.now - self.began >= timeouts::RESTARTED_MINORITY
     }
 
     /// Whether hosts whose lines were removed may still bring their files. A leader that has been in no epoch can't tell
@@ -145,7 +140,8 @@ impl ViewChange {
         let config = cx.config;
         let known = followers.values().map(|follower| follower.status.floor).max();
         let Some(until) = config.until.filter(|&until| known <= Some(until)) else { return Ok(true) };
-        let in_etcd = authority.etcd.last_commit();
+        let state = authority.etcd.state.as_ref();
+        let in_etcd = state.and_then(|state| state.commit.as_ref()).map(|commit| commit.time());
         let in_store = self.store.as_ref().map(|store| store.recorded);
         let are_enough =
             config.are_most(followers.keys().copied()) && config.can_commit(followers.keys().copied());
@@ -171,7 +167,6 @@ impl ViewChange {
         &mut self,
         followers: &Followers,
         reports: &Reports,
-        authority: &Session,
         cx: &mut Context,
     ) -> Result<bool, String> {
         let (now, present, all) =
@@ -190,7 +185,6 @@ impl ViewChange {
             (Some(_), false) => (quiet.min(earlier.max(now - self.began)), timeouts::MINORITY),
             (None, false)
                 if reports.values().any(|report| took_part(report))
-                    || authority.etcd.last_commit().is_some()
                     || cx.config.can_commit(reports.keys().copied()) =>
             {
                 (quiet, timeouts::RESTARTED_MINORITY)
