@@ -112,6 +112,11 @@ impl Conditions {
         kept.chain(jobs).chain(waited).chain(faults).collect()
     }
 
+    /// Whether any but the `past_jobs` might end in a longer run.
+    pub fn has_jobs_besides(&self, past_jobs: &[usize]) -> bool {
+        self.jobs.len() > past_jobs.len()
+    }
+
     /// How many messages of bursts are on their way, by the `network` of a partial result.
     pub fn left_of_bursts(&self, network: &Value) -> u64 {
         self.bursts

@@ -25,6 +25,8 @@ pub(crate) mod remote;
 #[cfg(feature = "network")]
 pub(crate) mod saturate;
 mod scheduler;
+#[cfg(feature = "network")]
+mod stalls;
 mod status;
 #[cfg(feature = "network")]
 mod stored_search;

@@ -1,6 +1,7 @@
 //! `warpsim saturate`: a bisection for the load at which the first traffic entry saturates the network.
 //!
 //! Its runs are short, so their answer is confirmed by longer ones. If those disagree, it searches on with such runs.
+//! Where timeouts stall whole flows, runs that are longer still have the last word.
 //! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
 
 use std::collections::VecDeque;
@@ -70,6 +71,8 @@ struct Search<'a> {
     study: Study,
     length: Length,
     tried: Vec<(Findings, Point)>,
+    /// The run of the heaviest load that was carried through timeouts.
+    among_timeouts: Option<Findings>,
     /// Why the answer has not been confirmed in full.
     doubt: Option<&'static str>,
 }
@@ -105,7 +108,8 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     }
     let mut stream = stream.expect("what is no service is a stream");
     stream.dealer = dealer;
-    let mut search = Search { stream, study, length: Length::Usual, tried: Vec::new(), doubt: None };
+    let mut search =
+        Search { stream, study, length: Length::Usual, tried: Vec::new(), among_timeouts: None, doubt: None };
 
     let (mut low, mut high) = (0.0, 1.0);
     loop {
@@ -118,10 +122,12 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         }
         // A longer run may have moved a bound, and so does a lighter load that was too much.
         match search.bounds() {
-            bounds if bounds == (low, high) => return search.conclude(low, high),
+            bounds if bounds == (low, high) => break,
             bounds => (low, high) = bounds,
         }
     }
+    let (low, high) = search.follow_stalls(low, high)?;
+    search.conclude(low, high)
 }
 
 fn finding(load: f64, low: f64, high: f64) -> String {
@@ -210,6 +216,33 @@ impl Search<'_> {
         Ok(true)
     }
 
+    /// The bounds that runs with enough stalls give, if those that gave these had too few.
+    fn follow_stalls(&mut self, low: f64, high: f64) -> Result<(f64, f64), Failure> {
+        let Some(carried) = &self.among_timeouts else { return Ok((low, high)) };
+        self.stream.stalls = self.stream.find_stalls(carried);
+        if self.stream.stalls.is_none() {
+            return Ok((low, high));
+        }
+        if !self.stream.can_follow_stalls(high) || self.stream.conditions.has_jobs_besides(&carried.past_jobs)
+        {
+            self.doubt = self.doubt.or(Some(
+                "Timeouts stall whole flows, and no run could have enough of them. The limit may be a tenth or more from this.",
+            ));
+            return Ok((low, high));
+        }
+        // Such runs are long, so it steps away from the answer so far until it has a load on either side.
+        let (mut next, mut stride) = (Some(rounded((low + high) / 2.0)), 1.0 + MARGIN * self.stream.error);
+        let (mut low, mut high) = (0.0, 1.0);
+        while let Some(load) = next {
+            *if self.try_load(load, Length::Stalls)? { &mut high } else { &mut low } = load;
+            next = next_load(low, high).map(|middle| rounded(middle.clamp(load / stride, load * stride)));
+            stride = stride.powf(1.5);
+        }
+        self.tried
+            .retain(|(it, _)| if it.probe.saturated { it.probe.load >= high } else { it.probe.load <= low });
+        Ok((low, high))
+    }
+
     fn try_light_loads(&mut self, carried: f64) -> Result<(), Failure> {
         let light = LIGHT_LOADS.map(|share| rounded(share * carried));
         let light = Vec::from_iter(light.into_iter().filter(|&load| load >= LEAST_LOAD));
@@ -244,6 +277,12 @@ impl Search<'_> {
         let (findings, point) = self.stream.probe((load, length), &self.study.plan, resources)?;
         self.study.say(&json!({ "type": "probe", "probe": findings.probe }), &describe(&findings.probe));
         let saturated = findings.probe.saturated;
+        if length == Length::Timeouts
+            && !saturated
+            && self.among_timeouts.iter().all(|it| it.probe.load < load)
+        {
+            self.among_timeouts = Some(findings.clone());
+        }
         self.tried.retain(|(other, _)| other.probe.load != load);
         self.tried.push((findings, point));
         Ok(saturated)

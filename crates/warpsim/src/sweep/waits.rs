@@ -5,6 +5,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
 use warpsim_report::{Table, Unreadable};
 
 use crate::directory::TABLES;
@@ -30,11 +31,14 @@ pub(super) struct Waits {
     /// What one flow would wait in the end, if it made the worst receiver's mean latency exceed the usual one's.
     /// Timeouts hide nothing from it, since they are spread over all receivers.
     pub at_a_receiver: Wait,
+    /// The median latency of the messages that took over half a timeout.
+    #[serde(default)]
+    pub after_stalls: Wait,
 }
 
 impl Waits {
     /// Of the run in a `folder`, whose first traffic entry has so many `sources`, which have each `sent` so many messages.
-    pub fn read(folder: &Path, sources: f64, sent: f64) -> Result<Self, Unreadable> {
+    pub fn read(folder: &Path, sources: f64, sent: f64, timeout: Time) -> Result<Self, Unreadable> {
         let table = |name| Table::open(&folder.join(TABLES), name);
         let bins = table("latency")?.numbers(["traffic", "latency_ps", "count"])?;
         let bins =
@@ -42,6 +46,7 @@ impl Waits {
         let mut receivers = table("endpoints")?.numbers(["mean_message_latency_ps", "messages_received"])?;
         receivers.retain(|[latency, _]| !latency.is_nan());
         Ok(Self {
+            after_stalls: after_stalls(bins.clone().collect(), sources, timeout),
             of_a_flow: of_a_flow(bins.collect(), sources),
             at_a_receiver: at_a_receiver(receivers, sent),
         })
@@ -52,6 +57,12 @@ fn of_a_flow(mut bins: Vec<[f64; 2]>, sources: f64) -> Wait {
     let [usual, slow] = [0.5, SHARE_OF_A_FLOW / sources].map(|share| exceeded_by(share, &mut bins));
     let waiting = bins.iter().filter(|[latency, _]| latency - usual > SHARE_OF_THE_WAIT * (slow - usual));
     Wait { picoseconds: slow, flows: sources * count(waiting) / count(&bins).max(1.0) }
+}
+
+fn after_stalls(mut bins: Vec<[f64; 2]>, sources: f64, timeout: Time) -> Wait {
+    let all = count(&bins).max(1.0);
+    bins.retain(|&[latency, _]| latency > timeout.0 as f64 / 2.0);
+    Wait { picoseconds: exceeded_by(0.5, &mut bins), flows: sources * count(&bins) / all }
 }
 
 fn at_a_receiver(mut receivers: Vec<[f64; 2]>, sent: f64) -> Wait {
