@@ -1,6 +1,6 @@
 # Of two GraphML defaults, the first won
 
-**Found by** an independent test of the readers.
+**Found by** a reading of the code.
 
 **How it showed.** Two keys of one name with different defaults gave no message.
 

@@ -9,3 +9,5 @@
 **Test.** `site_etcd::a_launch_ends_if_its_etcd_may_only_be_read_…`. The one after it shows that two refused hosts of five end nothing.
 
 **Cost.** A large launch ends if its first eight leaders lack credentials, though later hosts may have them.
+
+**What is left.** That test failed once, on a machine that was overloaded many times over. Hosts then outlived the two minutes in which a refusal ends them, and the run went on to its result without commits. No fix was tried.

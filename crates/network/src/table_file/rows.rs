@@ -4,7 +4,7 @@ use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use smallvec::SmallVec;
 
 use super::cell;
-use super::spacing::Spacing;
+use super::spacing::{CellKinds, Spacing};
 use crate::text_file::{Flaw, at};
 
 /// A table's separator and its heading are looked for in so many rows.
@@ -66,6 +66,18 @@ pub struct Rows<'t> {
 }
 
 impl<'t> Rows<'t> {
+    /// Those of the rows below a `line` that have this `width`.
+    fn kinds_below(mut self, line: u32, width: usize) -> CellKinds {
+        let mut kinds = CellKinds::default();
+        self.skip_to(line + 1);
+        while let Ok(Some(row)) = self.next() {
+            if row.width() == width {
+                kinds.extend(row.cells.iter().map(|it| cell::is_bare(it)).enumerate());
+            }
+        }
+        kinds
+    }
+
     pub fn new(text: &'t str) -> Self {
         Self::parted_by(separator_of(text), text)
     }
@@ -149,7 +161,9 @@ impl<'t> Rows<'t> {
         if has_blanks {
             let fix = "part the cells by commas, or fill them all and write each name as one word";
             self.spacing
-                .check(&cells, text, || Self::parted_by(self.separator, self.text))
+                .check(&cells, text, |heading, width| {
+                    Self::parted_by(self.separator, self.text).kinds_below(heading, width)
+                })
                 .map_err(at(line, fix))?;
         }
         let is_cut = !comment.is_empty()

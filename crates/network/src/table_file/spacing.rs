@@ -8,7 +8,9 @@ use foldhash::HashSet;
 
 use super::cell::is_bare;
 use super::heading::{Column, Heading};
-use super::rows::Rows;
+
+/// The cells of some rows: the place of each, and whether it is a bare number.
+pub type CellKinds = HashSet<(usize, bool)>;
 
 #[derive(Clone, Default)]
 pub struct Spacing {
@@ -24,8 +26,8 @@ pub struct Spacing {
     leading: usize,
     /// The place of the last column that is read.
     last: usize,
-    /// The cells of the full rows: the place of each, and whether it is a bare number. Only a doubtful row needs them.
-    kinds: OnceLock<HashSet<(usize, bool)>>,
+    /// Those of the full rows. Only a doubtful row needs them.
+    kinds: OnceLock<CellKinds>,
 }
 
 impl Spacing {
@@ -50,17 +52,18 @@ impl Spacing {
     }
 
     /// A row may leave off remarks at its end, and quantities too if those that it has are told by their units.
-    pub fn check<'t>(
+    /// `kinds_in` finds those of the rows below a line that have a width.
+    pub fn check(
         &self,
         cells: &[&str],
         written: &str,
-        table: impl Fn() -> Rows<'t>,
+        kinds_in: impl Fn(u32, usize) -> CellKinds,
     ) -> Result<(), String> {
         let (count, width, last) = (cells.len(), self.width, self.last);
         if count >= width {
             return Ok(());
         }
-        let kinds = || self.kinds.get_or_init(|| self.kinds_in(table()));
+        let kinds = || self.kinds.get_or_init(|| kinds_in(self.line, width));
         // A full row shows that each name is one word.
         let may_be_shifted =
             self.leading < self.known.min(count) && (count <= last || !self.has_blanks || kinds().is_empty());
@@ -94,17 +97,6 @@ impl Spacing {
             self.names.iter().position(|name| name.start == cell.start || name.end == cell.end)
         };
         extents(written).into_iter().map(place).collect()
-    }
-
-    fn kinds_in(&self, mut rows: Rows) -> HashSet<(usize, bool)> {
-        let mut kinds = HashSet::default();
-        rows.skip_to(self.line + 1);
-        while let Ok(Some(row)) = rows.next() {
-            if row.width() == self.width {
-                kinds.extend(row.cells.iter().map(|cell| is_bare(cell)).enumerate());
-            }
-        }
-        kinds
     }
 }
 
