@@ -198,7 +198,7 @@ impl Key {
         if depth > MAX_DEPTH {
             too_deep(self.time() - cause.time());
         }
-        let rank = u64::from(order.place_of(sender) ^ shuffle(self.time));
+        let rank = u64::from(order.place_of(sender.0) ^ shuffle(self.time));
         Key { order: depth << DEPTH_SHIFT | rank << COUNT_BITS | (self.order % (1 << COUNT_BITS)), ..self }
     }
 
@@ -283,7 +283,7 @@ impl Key {
     #[inline(always)]
     pub fn owner(self, model: &impl Model) -> LpId {
         let order = if self.depth() == 0 { None } else { model.tie_order() };
-        order.map_or(self.maker(), |order| order.lp_at(self.maker().0))
+        order.map_or(self.maker(), |order| LpId(order.lp_at(self.maker().0)))
     }
 
     /// The number that it has for its [owner](Self::owner).
@@ -454,7 +454,7 @@ mod tests {
         for time in (1..200).map(Time) {
             let [one, other] = [[0, 1, 2], [2, 0, 1]].map(|places| {
                 let order = TieOrder::new(places.into());
-                let [me, near, far] = [0, 1, 2].map(|place| order.lp_at(place));
+                let [me, near, far] = [0, 1, 2].map(|place| LpId(order.lp_at(place)));
                 let packet = Key::of_packet(time, me, 0);
                 let mut keys = vec![packet];
                 for (cause, delay, count) in [(Key::ZERO, time, 0), (packet, Time::ZERO, 1)] {
