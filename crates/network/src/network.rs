@@ -5,6 +5,7 @@ use std::ops::Range;
 use warpsim_model::{Bandwidth, LpId, Time};
 
 use crate::credits::priority::Priorities;
+use crate::deadlock::Deadlock;
 use crate::endpoint::host_costs::HostCosts;
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
@@ -25,7 +26,7 @@ use crate::report::expectations::Expectation;
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
-use crate::routing::{Deadlock, Routing};
+use crate::routing::Routing;
 use crate::scale_up::Contention;
 use crate::topology::Topology;
 use crate::traffic::{AnyPattern, Scope};

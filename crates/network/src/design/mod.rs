@@ -5,8 +5,11 @@ pub(crate) mod footprint;
 pub(crate) mod idle_latency;
 pub(crate) mod inventory;
 pub(crate) mod round_trip;
-pub(crate) mod shortest_path;
+#[cfg(test)]
+mod tests;
 pub(crate) mod time_scales;
+
+pub(crate) use warpsim_net_topology::shortest_path;
 
 use std::cell::RefCell;
 
@@ -17,6 +20,7 @@ use warpsim_model::{
 };
 
 use crate::credits::priority::Priorities;
+use crate::deadlock::Deadlock;
 use crate::design::footprint::Footprint;
 use crate::design::inventory::{Inventory, describe_cost};
 use crate::endpoint::transport::Transport;
@@ -38,7 +42,7 @@ use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
 use crate::router::timings::Timings;
-use crate::routing::{Deadlock, Detours, Routing};
+use crate::routing::{ChannelKeys, Detours, Routing};
 use crate::scale_up::Contention;
 use crate::scenario::keys::Keys;
 use crate::scenario::kinds::Kinds;
@@ -75,7 +79,7 @@ impl FromScenario for Network {
         let rule = |router: &RouterDesign| {
             let buffer =
                 Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
-            (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
+            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer))
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
@@ -134,9 +138,21 @@ impl FromScenario for Network {
         let least_delays = router.least_delays(&links, transport.wire_bytes(0), overhead);
         let [least_delay, least_delay_except_downlinks] =
             least_delays.map(|least| servers.scale_up.map_or(least, |switch| switch.latency.min(least)));
+        let channels = ChannelKeys {
+            virtual_channels: given.router.virtual_channels,
+            has_detours: given.hello.is_some() || !given.circuits.is_empty(),
+        };
         let mut network = Self {
             seed: given.seed,
-            routing: Routing::new(&given, routing.name, rule, &*topology, &priorities, &placement.addresses)?,
+            routing: Routing::new(
+                given.seed,
+                channels,
+                routing.name,
+                rule,
+                &*topology,
+                &priorities,
+                &placement.addresses,
+            )?,
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,

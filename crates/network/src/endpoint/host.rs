@@ -7,6 +7,7 @@ use warpsim_model::{Impossible, Keyed, Portable, Time, impossible};
 
 use super::chassis::Chassis;
 use super::host_view::{HostInterface, HostView};
+use super::start::start_entry;
 use super::submission::Submission;
 use crate::event::{Event, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -14,7 +15,7 @@ use crate::reduction::Aggregator;
 use crate::report::{Message, Observation};
 use crate::scale_up::{Side, Transfer};
 use crate::state::AnyState;
-use crate::traffic::{Tally, start_entry};
+use crate::traffic::Tally;
 use crate::{AnyNetwork, Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -6,13 +6,14 @@ use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time, impossible};
 
 use super::chassis::Chassis;
 use super::out_of_band;
+use super::start::followers;
 use super::submission::Submission;
 use crate::CreditModel;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::reduction::{Contribution, Signal};
 use crate::report::Observation;
-use crate::traffic::{Activity, Host, followers};
+use crate::traffic::{Activity, Host};
 use crate::{AnyNetwork, Context, Network};
 
 /// What a host asks of its NIC, in either kind of fabric.

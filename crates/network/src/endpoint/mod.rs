@@ -4,7 +4,6 @@ mod any_nic;
 mod backlog;
 mod chassis;
 mod host;
-pub(crate) mod host_costs;
 mod host_view;
 mod in_flight;
 mod inbox;
@@ -14,12 +13,15 @@ pub mod out_of_band;
 mod outbox;
 mod outgoing;
 mod send_queue;
+mod start;
 pub mod submission;
 pub mod timer;
 pub mod transport;
 mod unanswered;
 pub mod uplinks;
 mod windows;
+
+pub(crate) use warpsim_net_base::host_costs;
 
 use std::hint::select_unpredictable;
 

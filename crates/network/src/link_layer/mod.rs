@@ -3,9 +3,9 @@
 pub mod circuits;
 pub mod errors;
 pub(crate) mod faults;
-pub(crate) mod link;
 pub(crate) mod link_end;
 pub(crate) mod loss;
 pub(crate) mod meter;
 pub(crate) mod port;
-pub mod spans;
+
+pub(crate) use warpsim_net_base::{link, spans};

@@ -4,6 +4,7 @@ use std::ops::Index;
 
 use foldhash::HashMap;
 use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, impossible};
+pub use warpsim_net_workload::reduction::Group;
 
 use super::signal::TreeId;
 use super::tree::{Branch, Planner};
@@ -15,14 +16,6 @@ use crate::scenario::keys::Keys;
 
 /// The default buffer holds what an endpoint sends in so many of the tree's idle round trips.
 const ROUND_TRIPS: u64 = 2;
-
-/// Ranks that reduce together.
-#[derive(PartialEq)]
-pub struct Group {
-    pub entry: EntryId,
-    /// By rank.
-    pub endpoints: Vec<EndpointId>,
-}
 
 #[derive(PartialEq)]
 pub struct Tree {

@@ -20,4 +20,4 @@ mod tree;
 pub use self::aggregator::Aggregator;
 pub use self::forest::{Forest, Group};
 pub use self::handler::handle;
-pub use self::signal::{Contribution, PieceId, Portion, Signal, TreeId};
+pub use self::signal::{Contribution, PieceId, Signal, TreeId};

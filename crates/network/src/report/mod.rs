@@ -9,12 +9,10 @@ mod deadlock;
 pub mod ethernet;
 pub mod expectations;
 mod late_faults;
-pub(crate) mod latency_figures;
 mod link_load;
 mod quarters;
 mod records;
 mod retransmissions;
-pub(crate) mod rounding;
 mod saturation;
 mod series;
 mod stall;
@@ -28,6 +26,8 @@ mod utilisation;
 mod warnings;
 mod window;
 mod window_stalls;
+
+pub(crate) use warpsim_net_base::{latency_figures, rounding};
 
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 

@@ -9,7 +9,6 @@
 
 mod contention;
 mod fair_share;
-mod forwarding;
 mod receiver;
 mod sender;
 
@@ -17,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 
 pub use self::contention::Contention;
-pub use self::forwarding::Islands;
 pub use self::receiver::Receiver;
 pub use self::sender::Sender;
 use crate::ids::{EndpointId, EntryId};

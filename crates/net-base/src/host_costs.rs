@@ -1,0 +1,98 @@
+//! What communication costs outside the network: in the library, the memory and the processor of an endpoint.
+
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
+
+use crate::link::BANDWIDTHS;
+use crate::scenario::keys::Keys;
+pub use crate::scenario::server_keys::HostCosts;
+
+impl HostCosts {
+    pub fn checked(self) -> Result<Self, Invalid> {
+        let keys = Keys("host");
+        keys.delay("message_overhead", self.message_overhead)?;
+        if let Some(rendezvous) = self.rendezvous {
+            keys.delay("rendezvous.delay", rendezvous.delay)?;
+        }
+        let rates = [
+            ("bandwidth", self.bandwidth),
+            ("eager_rate", self.eager_rate),
+            ("reduce_rate", self.reduce_rate),
+            ("copy_rate", self.copy_rate),
+            ("allocation.rate", self.allocation.map(|allocation| allocation.rate)),
+        ];
+        for (key, rate) in rates.into_iter().filter(|(_, rate)| rate.is_some()) {
+            keys.within(key, rate, BANDWIDTHS)?;
+        }
+        if let Some(flops) = self.flops.filter(|flops| !(1.0..=f64::INFINITY).contains(flops)) {
+            let problem = format!("{flops} is not a number of operations a second");
+            return Err(keys.invalid("flops", problem, "give 1 or more, as in `4e14`, or `inf`"));
+        }
+        Ok(self)
+    }
+
+    /// Reports the costs that are given for work which no traffic entry does.
+    pub fn ignore_unused(&self, has_job: bool, needs_flops: bool, inputs: &mut dyn Inputs) {
+        let of_collectives = [
+            ("host.reduce_rate", self.reduce_rate.is_some()),
+            ("host.copy_rate", self.copy_rate.is_some()),
+            ("host.allocation", self.allocation.is_some()),
+        ];
+        for (key, _) in of_collectives.into_iter().filter(|&(_, is_given)| is_given && !has_job) {
+            inputs.ignore(key, "no traffic entry has collectives");
+        }
+        if self.flops.is_some() && !needs_flops {
+            inputs.ignore("host.flops", "no traffic entry gives its computations as counts of operations");
+        }
+    }
+
+    /// Whether any message waits at its source before it is handed to the network.
+    pub fn delays_messages(&self) -> bool {
+        self.message_overhead > Time::ZERO || self.rendezvous.is_some() || self.eager_rate.is_some()
+    }
+
+    /// How long the host works on a message, and how long that then waits for its handshake.
+    pub fn sending(&self, size: Bytes) -> (Time, Time) {
+        match self.rendezvous.filter(|rendezvous| size >= rendezvous.from) {
+            Some(rendezvous) => (self.message_overhead, rendezvous.delay),
+            None => (self.message_overhead.saturating_add(at(self.eager_rate, size)), Time::ZERO),
+        }
+    }
+
+    /// The part of that for some bytes of a `whole` message. The first bear all that is not a copy.
+    pub fn sending_slice(&self, whole: Bytes, bytes: std::ops::Range<Bytes>) -> (Time, Time) {
+        let rate =
+            self.eager_rate.filter(|_| self.rendezvous.is_none_or(|rendezvous| whole < rendezvous.from));
+        let copying = at(rate, bytes.end) - at(rate, bytes.start);
+        if bytes.start > Bytes::ZERO {
+            return (copying, Time::ZERO);
+        }
+        (self.message_overhead.saturating_add(copying), self.sending(whole).1)
+    }
+
+    /// How long a message takes from one of its ranks to another.
+    pub fn between_ranks(&self, size: Bytes) -> Time {
+        self.message_overhead.saturating_add(self.copying(size)).max(Time(1))
+    }
+
+    pub fn reducing(&self, size: Bytes) -> Time {
+        at(self.reduce_rate, size)
+    }
+
+    pub fn copying(&self, size: Bytes) -> Time {
+        at(self.copy_rate, size)
+    }
+
+    /// For a temporary buffer of this size, of which so much is `touched`.
+    pub fn allocating(&self, size: Bytes, touched: Bytes) -> Time {
+        at(self.allocation.filter(|allocation| size >= allocation.from).map(|it| it.rate), touched)
+    }
+
+    /// The picoseconds that so many operations take.
+    pub fn computing(&self, operations: f64) -> f64 {
+        self.flops.map_or(0.0, |flops| operations * 1e12 / flops)
+    }
+}
+
+fn at(rate: Option<Bandwidth>, size: Bytes) -> Time {
+    rate.map_or(Time::ZERO, |rate| rate.time_for(size))
+}

@@ -1,0 +1,99 @@
+//! One of the shortest paths between two endpoints.
+
+use std::collections::VecDeque;
+
+use warpsim_model::{Time, mix};
+
+use crate::ids::{EndpointId, PortId, RouterId};
+use crate::layout::placement::Placement;
+use crate::link::{LinkKind, Links};
+use crate::topology::{Topology, Trip, wires};
+
+/// A graph works out a table at each router that it is asked about, so the rest of a longer path is searched for.
+const MOST_TABLES: usize = 256;
+
+/// Its links, in the order in which a packet crosses them, if there is a path.
+pub fn links(
+    [from, to]: [EndpointId; 2],
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> Option<Vec<LinkKind>> {
+    let [first, last] = [from, to].map(|end| placement.attachment(end, 0, topology).2);
+    let mut path = vec![first];
+    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
+    while trip.at != trip.to {
+        if path.len() == MOST_TABLES && topology.table_bytes() > 0 {
+            path.extend(search(trip, topology)?);
+            break;
+        }
+        let wire = topology.wire(trip.at, topology.next_hops(trip).iter().last()?)?;
+        path.push(wire.link);
+        trip.at = wire.router;
+    }
+    path.push(last);
+    Some(path)
+}
+
+/// The time in a path's links, and in the routers between them.
+pub fn latency(path: &[LinkKind], links: &Links) -> Time {
+    let in_routers = path.iter().rev().skip(1).map(|&link| links[link].delay);
+    path.iter().map(|&link| links[link].latency).chain(in_routers).fold(Time::ZERO, Time::saturating_add)
+}
+
+/// The outputs on one shortest path between two endpoints' routers. Each has its link, and the share of the flow that it gets
+/// at least, if the flow is split evenly at every choice.
+pub fn shares(
+    [from, to]: [EndpointId; 2],
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> impl Iterator<Item = ((RouterId, PortId), LinkKind, f64)> {
+    let (salt, mut share) = (mix(placement.addresses.flow(from, to)), 1.0);
+    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt };
+    let next = move || {
+        let ports = (trip.at != trip.to).then(|| topology.next_hops(trip))?;
+        let output = (trip.at, ports.iter().last()?);
+        let wire = topology.wire(output.0, output.1)?;
+        (trip.at, share) = (wire.router, share / ports.iter().count() as f64);
+        Some((output, wire.link, share))
+    };
+    std::iter::from_fn(next).take(MOST_TABLES)
+}
+
+/// The links between routers that all shortest paths between two endpoints begin with, up to their first choice.
+pub fn links_without_choice(
+    [from, to]: [EndpointId; 2],
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> impl Iterator<Item = LinkKind> {
+    let (mut at, to) = (placement.home(from).0, placement.home(to).0);
+    let next = move || {
+        let ways = (at != to).then(|| [0, u64::MAX].map(|salt| topology.next_hops(Trip { at, to, salt })))?;
+        let mut ports = ways.iter().flat_map(|ports| ports.iter());
+        let port = ports.next().filter(|&first| ports.all(|other| other == first))?;
+        let wire = topology.wire(at, port)?;
+        at = wire.router;
+        Some(wire.link)
+    };
+    std::iter::from_fn(next).take(MOST_TABLES)
+}
+
+/// The links between a trip's two routers, found breadth first from its end.
+fn search(Trip { mut at, to, .. }: Trip, topology: &dyn Topology) -> Option<Vec<LinkKind>> {
+    let mut onward = vec![None; topology.shape().routers as usize];
+    let mut frontier = VecDeque::<RouterId>::from([to]);
+    while onward[at.index()].is_none() {
+        for (_, back) in wires(topology, frontier.pop_front()?) {
+            if onward[back.router.index()].is_none() {
+                onward[back.router.index()] = Some(back.port);
+                frontier.push_back(back.router);
+            }
+        }
+    }
+    let mut path = Vec::new();
+    while at != to {
+        let wire = topology.wire(at, onward[at.index()]?)?;
+        path.push(wire.link);
+        at = wire.router;
+    }
+    Some(path)
+}

@@ -1,0 +1,481 @@
+//! A collective operation, as the [phases](super::phase) that its algorithm takes.
+//!
+//! It is never expanded whole: a rank asks for its own next step, which costs the same in a group of any size.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use warpsim_model::{Bytes, Portable, Time};
+
+use super::in_network;
+use super::part::Part;
+use super::phase::Direction::{FromRoot, ToRoot};
+use super::phase::Order::{FurthestFirst, NearestFirst};
+use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
+use super::phase::{Exchange, Phase};
+use super::slices;
+use crate::host_costs::HostCosts;
+use crate::reduction::Portion;
+
+/// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
+const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
+#[serde(rename_all = "kebab-case")]
+pub enum Operation {
+    /// Every rank gets the sum of all ranks' vectors.
+    Allreduce,
+    /// Every rank gets all ranks' blocks.
+    Allgather,
+    /// Every rank gets one block of the sum.
+    ReduceScatter,
+    /// Every rank sends each other a block of its vector.
+    Alltoall,
+    /// Every rank gets the first rank's vector.
+    Broadcast,
+    /// The first rank gets the sum.
+    Reduce,
+    /// The first rank gets all ranks' blocks.
+    Gather,
+    /// Every rank gets one block of the first rank's vector.
+    Scatter,
+    /// Every rank gets the sum of its own and all earlier ranks' vectors.
+    Scan,
+    /// No rank goes on until all have come.
+    Barrier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema, Portable)]
+#[serde(rename_all = "kebab-case")]
+pub enum Algorithm {
+    /// A block at a time to the next rank.
+    Ring,
+    /// A ring through each NIC of the group's servers, on its rail, with a share of the vector.
+    MultiRing,
+    /// Swaps with partners ever further away, in a group that is a power of two.
+    RecursiveDoubling,
+    /// Swaps of ever less with partners ever nearer, in a group that is a power of two.
+    RecursiveHalving,
+    /// Recursive halving and then doubling: the furthest partner gets the most.
+    HalvingDoubling,
+    /// The same, but the nearest partner gets the most.
+    Rabenseifner,
+    /// Steps of 1, 2, 4… ranks, in a group of any size.
+    Bruck,
+    /// A block to each other rank in turn.
+    Pairwise,
+    /// All blocks at once.
+    Direct,
+    /// The whole vector along a binomial tree.
+    Binomial,
+    /// The whole vector along a binary tree.
+    Tree,
+    /// Each half of the vector along a binary tree of its own, in chunks.
+    DoubleTree,
+    /// Within each server, and between the endpoints that have the same place in their servers.
+    Hierarchical,
+    /// The switches add up and copy the packets, along a tree. It needs `router.reduction`.
+    InNetwork,
+}
+
+impl Operation {
+    /// The algorithms that it has. The first suits a group of any size, and is the usual one outside servers.
+    pub fn algorithms(self) -> &'static [Algorithm] {
+        use Algorithm::*;
+        match self {
+            Self::Allreduce => &[
+                Ring,
+                MultiRing,
+                RecursiveDoubling,
+                HalvingDoubling,
+                Rabenseifner,
+                Bruck,
+                Direct,
+                Binomial,
+                Tree,
+                DoubleTree,
+                Hierarchical,
+                InNetwork,
+            ],
+            Self::Allgather => {
+                &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
+            }
+            Self::ReduceScatter => {
+                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
+            }
+            Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
+            Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical, InNetwork],
+            Self::Gather | Self::Scatter => &[Direct, Binomial],
+            Self::Scan => &[Bruck],
+            Self::Barrier => &[Bruck, Binomial, Tree, InNetwork],
+        }
+    }
+}
+
+impl Algorithm {
+    pub fn suits(self, ranks: u32) -> bool {
+        use Algorithm::*;
+        !matches!(self, RecursiveDoubling | RecursiveHalving | HalvingDoubling | Rabenseifner)
+            || ranks.is_power_of_two()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
+pub struct Collective {
+    pub operation: Operation,
+    /// One of the operation's, which suits the group.
+    pub algorithm: Algorithm,
+    /// All that is reduced, gathered or scattered, or that one rank sends in an all-to-all.
+    pub vector: Bytes,
+    pub ranks: u32,
+    pub spread: Spread,
+}
+
+/// How the groups that do a collective lie in servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
+pub struct Spread {
+    /// Each run of so many of a group's ranks is in one server.
+    pub per_server: u32,
+    /// The most servers that a group has, and the most [rings](super::rings) that one can have.
+    pub servers: u32,
+    pub rings: u32,
+}
+
+/// Which of a group's ranks go through a phase together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Among {
+    All,
+    /// Those of each server.
+    Server,
+    /// Those that have the same place in their servers.
+    Rail,
+    /// The first of each server. The rest have no part.
+    Leaders,
+}
+
+/// One rank's part in one step: it sends all its messages, and waits for those that are sent to it.
+pub struct Step {
+    part: Part,
+    /// The phase's ranks are so far apart in the group, from this place on.
+    stride: u32,
+    base: u32,
+    /// In a direct exchange among servers: the rank, and how many each server has.
+    in_server: Option<(u32, u32)>,
+    /// Of each message, sent or received.
+    pub size: Bytes,
+    phase: Phase,
+    /// Whether the rank begins a chain through NICs. Nothing holds it back then, so it sends no faster than its own NIC
+    /// could, or its chunks would all queue in front of other rings'.
+    pub is_paced: bool,
+}
+
+impl Step {
+    /// The places in the group that it sends to.
+    pub fn peers(&self) -> impl Iterator<Item = u32> {
+        let run = (0..self.part.sends).map(|nth| match self.in_server {
+            // It takes a server at a time, from its own place there. So no two ranks have the same receiver at once, though the
+            // blocks that stay in a server take no time on its NICs. Those come last.
+            Some((rank, size)) => {
+                let nth = nth + u32::from(nth >= self.phase.ranks - size);
+                (rank / size + 1 + nth / size) * size % self.phase.ranks + (rank + nth) % size
+            }
+            None => (self.part.first_peer + nth) % self.phase.ranks,
+        });
+        run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
+    }
+
+    /// The places that send to it, if that is in slices.
+    pub fn senders(&self) -> impl Iterator<Item = u32> {
+        self.part.senders.iter().map(|sender| self.base + sender * self.stride)
+    }
+
+    /// How the switches take part in it, if they do.
+    pub fn in_network(&self) -> Option<in_network::InNetwork> {
+        let Exchange::InNetwork(stages) = self.phase.exchange else { return None };
+        self.part.uses_switches.then_some(stages)
+    }
+
+    pub fn receives(&self) -> u32 {
+        self.part.receives
+    }
+
+    /// How long the rank works once the step's messages have come.
+    pub fn work(&self, costs: &HostCosts) -> Time {
+        let received = Bytes(self.size.0.saturating_mul((self.part.receives - self.part.only_copied).into()));
+        self.phase.work(received, costs)
+    }
+}
+
+impl Collective {
+    /// How many rings share the vector at most. Each takes the [steps](Self::step) of [`Self::shared_among`] them.
+    pub fn rings(&self) -> u32 {
+        match self.algorithm {
+            Algorithm::MultiRing => {
+                (self.block().0 / SMALLEST_BLOCK.0).clamp(1, self.spread.rings.into()) as u32
+            }
+            _ => 1,
+        }
+    }
+
+    /// What each of so many rings does.
+    pub fn shared_among(self, rings: u32) -> Self {
+        let (vector, spread) =
+            (Bytes(self.vector.0.div_ceil(rings.into())), Spread { rings: 1, ..self.spread });
+        Self { vector, spread, ..self }
+    }
+
+    pub fn in_network(&self) -> Option<in_network::InNetwork> {
+        let Self { operation, vector, ranks, spread, .. } = *self;
+        let portions = match operation {
+            Operation::Allgather => [Portion::OwnBlock, Portion::Whole],
+            Operation::ReduceScatter => [Portion::Whole, Portion::OwnBlock],
+            Operation::Broadcast => [Portion::AtRoot, Portion::Whole],
+            Operation::Reduce => [Portion::Whole, Portion::AtRoot],
+            _ => [Portion::Whole, Portion::Whole],
+        };
+        let stages = || in_network::InNetwork::new(portions, vector, ranks, spread.per_server);
+        (self.algorithm == Algorithm::InNetwork).then(stages)
+    }
+
+    pub fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
+        use Algorithm::*;
+        use Among::*;
+        use Exchange::{Binary, BruckAlltoall, Butterfly, Chain, Star};
+        use Operation::*;
+        let phase = |among, exchange, reduces| {
+            let ranks = match among {
+                All => self.ranks,
+                Server => self.spread.per_server,
+                Rail | Leaders => self.ranks / self.spread.per_server,
+            };
+            // Each rail has only its own share of a vector that the servers reduce or gather.
+            let rails = if among == Rail && self.operation != Alltoall { self.spread.per_server } else { 1 };
+            (among, Phase { exchange, ranks, vector: Bytes(self.vector.0.div_ceil(rails.into())), reduces })
+        };
+        let (reduce, copy) = (|among, how| phase(among, how, true), |among, how| phase(among, how, false));
+        let there_and_back = |there, back| smallvec![reduce(All, there), copy(All, back)];
+        let (ring, direct) = (Exchange::Ring, Exchange::Direct);
+        let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
+        let only = match (self.operation, self.algorithm) {
+            (_, InNetwork) => Exchange::InNetwork(self.in_network().expect("that is its algorithm")),
+            (Allreduce, Hierarchical) => {
+                return [reduce(Server, ring), reduce(Rail, ring), copy(Rail, ring), copy(Server, ring)]
+                    .into();
+            }
+            (Allgather, Hierarchical) => return smallvec![copy(Rail, ring), copy(Server, ring)],
+            (ReduceScatter, Hierarchical) => return smallvec![reduce(Server, ring), reduce(Rail, ring)],
+            (Alltoall, Hierarchical) => return smallvec![copy(Server, direct), copy(Rail, direct)],
+            (Broadcast, Hierarchical) => return smallvec![copy(Leaders, down), copy(Server, down)],
+            (_, Hierarchical) => return smallvec![reduce(Server, up), reduce(Leaders, up)],
+            (Allreduce, Ring | MultiRing) => return there_and_back(ring, ring),
+            (Allreduce, Direct) => return there_and_back(direct, direct),
+            (Allreduce | Barrier, Binomial) => return there_and_back(up, down),
+            (Allreduce | Barrier, Tree) => return there_and_back(Binary(ToRoot), Binary(FromRoot)),
+            (_, HalvingDoubling) => {
+                return there_and_back(
+                    Butterfly(FurthestFirst, MostToFurthest),
+                    Butterfly(NearestFirst, MostToFurthest),
+                );
+            }
+            (_, Rabenseifner) => {
+                return there_and_back(
+                    Butterfly(NearestFirst, MostToNearest),
+                    Butterfly(FurthestFirst, MostToNearest),
+                );
+            }
+            (Allreduce, RecursiveDoubling) => Butterfly(NearestFirst, Whole),
+            (_, RecursiveDoubling) => Butterfly(NearestFirst, MostToFurthest),
+            (_, RecursiveHalving) => Butterfly(FurthestFirst, MostToFurthest),
+            (Allreduce, Bruck) => {
+                return there_and_back(Exchange::Bruck(FurthestFirst), Exchange::Bruck(NearestFirst));
+            }
+            (Scan, _) => Exchange::Prefix,
+            (Gather, Binomial) => Exchange::Subtrees(ToRoot),
+            (Scatter, Binomial) => Exchange::Subtrees(FromRoot),
+            (Allgather | Barrier, Bruck) => Exchange::Bruck(NearestFirst),
+            (ReduceScatter, Bruck) => Exchange::Bruck(FurthestFirst),
+            (_, Bruck) => BruckAlltoall,
+            (Broadcast, Binomial) => down,
+            (_, Binomial) => up,
+            (Broadcast, Tree) => Binary(FromRoot),
+            (_, DoubleTree) => Exchange::DoubleTree,
+            (_, Tree) => Binary(ToRoot),
+            (Gather, Direct) => Star(ToRoot),
+            (Scatter, Direct) => Star(FromRoot),
+            (_, Direct) => direct,
+            (_, Pairwise) => Exchange::Pairwise,
+            (Broadcast, MultiRing) => Chain(FromRoot),
+            (Reduce, MultiRing) => Chain(ToRoot),
+            (_, Ring | MultiRing) => ring,
+        };
+        smallvec![phase(All, only, matches!(self.operation, Allreduce | ReduceScatter | Reduce | Scan))]
+    }
+
+    /// Those of all its rings together, at most. Each has a tag.
+    pub fn steps(&self) -> u32 {
+        self.phases().iter().map(|(_, phase)| phase.steps()).sum::<u32>().saturating_mul(self.rings())
+    }
+
+    /// What the rank at a `place` in the group does in a step, unless the collective has ended before that.
+    pub fn step(&self, place: u32, mut step: u32) -> Option<Step> {
+        for (among, phase) in self.phases() {
+            if step >= phase.steps() {
+                step -= phase.steps();
+                continue;
+            }
+            let stride =
+                if matches!(among, Among::Rail | Among::Leaders) { self.spread.per_server } else { 1 };
+            let rank = place / stride % phase.ranks;
+            let base = place - rank * stride;
+            let part =
+                if among == Among::Leaders && base > 0 { Part::default() } else { phase.part(rank, step) };
+            return Some(Step {
+                is_paced: part.sends > 0 && phase.chain_link(rank) == Some(0) && self.spread.servers > 1,
+                in_server: (among == Among::All && phase.exchange == Exchange::Direct)
+                    .then_some((rank, self.spread.per_server)),
+                part,
+                stride,
+                base,
+                size: phase.size_at(rank, step),
+                phase,
+            });
+        }
+        None
+    }
+
+    /// How many messages of which size the group sends, and whether they stay within servers.
+    pub fn messages(&self) -> impl Iterator<Item = (f64, Bytes, bool)> {
+        let (rings, Spread { per_server, servers, .. }) = (self.rings(), self.spread);
+        self.shared_among(rings).phases().into_iter().flat_map(move |(among, phase)| {
+            let teams = f64::from(if among == Among::Leaders { 1 } else { self.ranks / phase.ranks * rings });
+            let local = match rings {
+                _ if let Exchange::InNetwork(stages) = phase.exchange => {
+                    let [within, through_switches] = stages.messages();
+                    within / (within + through_switches).max(1.0)
+                }
+                1 => f64::from(among == Among::Server || per_server == self.ranks),
+                _ => 1.0 - f64::from(servers) / f64::from(self.ranks),
+            };
+            let parts = [(local, true), (1.0 - local, false)].into_iter().filter(|part| part.0 > 0.0);
+            phase.messages().flat_map(move |(count, size)| {
+                parts.clone().map(move |(share, is_local)| (teams * count * share, size, is_local))
+            })
+        })
+    }
+
+    /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
+    pub fn smallest_message(&self) -> Bytes {
+        let whole = Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX));
+        if self.is_sliced() { whole.min(slices::SMALLEST) } else { whole }
+    }
+
+    /// Whether its messages go in [slices].
+    pub fn is_sliced(&self) -> bool {
+        self.algorithm == Algorithm::DoubleTree
+    }
+
+    /// What each rank puts in.
+    pub fn input(&self) -> Bytes {
+        if matches!(self.operation, Operation::Allgather | Operation::Gather) {
+            self.block()
+        } else {
+            self.vector
+        }
+    }
+
+    fn block(&self) -> Bytes {
+        Bytes(self.vector.0.div_ceil(self.ranks.into()))
+    }
+
+    /// How long a rank takes to get its temporary buffer and to copy its data into place, as the usual MPI
+    /// libraries do. Copies that they make at the end are counted here too.
+    pub fn preparation(&self, costs: &HostCosts) -> Time {
+        use Algorithm::*;
+        use Operation::*;
+        let (none, block, whole) = (Bytes::ZERO, self.block(), self.vector);
+        let (temporary, copied) = match (self.operation, self.algorithm) {
+            _ if self.ranks == 1 || self.algorithm == InNetwork => (none, none),
+            (Allreduce, Ring | MultiRing | Hierarchical) => (block, whole),
+            (Allreduce | Reduce | ReduceScatter | Scan, _) => (whole, whole),
+            (Allgather | Alltoall, Bruck) => (whole, whole * 2),
+            (Allgather | Alltoall | Gather | Scatter, _) => (none, block),
+            (Broadcast | Barrier, _) => (none, none),
+        };
+        // Halving receives no more than half of the vector, and its later steps use the same pages.
+        let halves = matches!(self.algorithm, Rabenseifner | HalvingDoubling);
+        costs
+            .allocating(temporary, Bytes(temporary.0 >> u32::from(halves)))
+            .saturating_add(costs.copying(copied))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::Operation::*;
+    use super::*;
+
+    fn every_collective() -> impl Iterator<Item = Collective> {
+        let operations = [
+            Allreduce,
+            Allgather,
+            ReduceScatter,
+            Alltoall,
+            Broadcast,
+            Reduce,
+            Gather,
+            Scatter,
+            Scan,
+            Barrier,
+        ];
+        let groups = [(1, 1), (2, 1), (3, 3), (6, 2), (7, 1), (8, 4), (15, 3), (16, 16), (32, 4)];
+        let of = move |(operation, algorithm)| {
+            groups.map(|(ranks, per_server)| Collective {
+                operation,
+                algorithm,
+                vector: Bytes(99_999),
+                ranks,
+                spread: Spread { per_server, servers: ranks / per_server, rings: 1 },
+            })
+        };
+        let pairs = operations.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));
+        pairs.flat_map(of).filter(|collective| collective.algorithm.suits(collective.ranks))
+    }
+
+    #[test]
+    fn each_step_receives_what_is_sent_in_it_and_every_rank_hears_from_all_that_it_must() {
+        for collective in every_collective() {
+            let ranks = collective.ranks as usize;
+            let (mut heard, mut sent) = (Vec::from_iter((0..ranks).map(|rank| BTreeSet::from([rank]))), 0);
+            for number in 0..collective.steps() {
+                let steps =
+                    Vec::from_iter((0..collective.ranks).map(|at| collective.step(at, number).unwrap()));
+                let (before, mut received) = (heard.clone(), vec![0; ranks]);
+                for (rank, (step, known)) in steps.iter().zip(before).enumerate() {
+                    if let Some(rails) = step.in_network().map(|stages| stages.rails as usize) {
+                        heard.iter_mut().skip(rank % rails).step_by(rails).for_each(|it| it.extend(&known));
+                        received[rank] += 1;
+                        sent += step.size.0;
+                    }
+                    for peer in step.peers() {
+                        received[peer as usize] += 1;
+                        heard[peer as usize].extend(&known);
+                        sent += step.size.0;
+                    }
+                }
+                assert!(steps.iter().map(Step::receives).eq(received), "step {number} of {collective:?}");
+            }
+            assert!(collective.step(0, collective.steps()).is_none());
+            let is_whole = match collective.operation {
+                Broadcast | Scatter => heard.iter().all(|known| known.contains(&0)),
+                Scan => heard.iter().enumerate().all(|(rank, known)| known.iter().copied().eq(0..=rank)),
+                Reduce | Gather => heard[0].len() == ranks,
+                _ => heard.iter().all(|known| known.len() == ranks),
+            };
+            assert!(is_whole, "{collective:?}");
+            let forecast: f64 = collective.messages().map(|(count, size, _)| count * size.0 as f64).sum();
+            assert_eq!(forecast.round(), sent as f64, "{collective:?}");
+        }
+    }
+}
