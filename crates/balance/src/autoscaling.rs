@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use warpsim_engine::{Load, Scaling, round_trips_in_a_round};
+use warpsim_partition::{Load, Scaling, round_trips_in_a_round};
 
 use crate::Placement;
 use crate::regret::Regret;

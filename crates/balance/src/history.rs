@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_engine::{Load, Profile};
 use warpsim_model::{Segment, Time};
+use warpsim_partition::{Load, Profile};
 
 use crate::units::Units;
 

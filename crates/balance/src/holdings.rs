@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::partition::Partition;
-use warpsim_engine::{HostId, Owners, count_lps};
+use warpsim_catalog::{HostId, Owners, count_lps};
 use warpsim_model::Segment;
+use warpsim_partition::Partition;
 
 /// A host's share is cut into about this many pieces, where the seams allow.
 const PIECES_FOR_A_HOST: usize = 16;

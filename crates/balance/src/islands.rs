@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use warpsim_engine::Owners;
+use warpsim_catalog::Owners;
 use warpsim_model::{LpId, Segment, Time};
 
 use crate::units::Units;

@@ -23,7 +23,7 @@ use std::time::Duration;
 use autoscaling::Autoscaler;
 use repartitioning::Repartitioner;
 pub use sharing::{Placement, Sharing};
-use warpsim_engine::Load;
+use warpsim_partition::Load;
 
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
 const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_nanos(300));

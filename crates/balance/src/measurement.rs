@@ -4,9 +4,10 @@
 
 use std::time::Duration;
 
-use warpsim_engine::partition::ClusterShape;
-use warpsim_engine::{Load, Owners, Profile};
+use warpsim_catalog::Owners;
 use warpsim_model::Time;
+use warpsim_partition::ClusterShape;
+use warpsim_partition::{Load, Profile};
 
 use crate::graph::CROSSING;
 use crate::{Placement, Sharing};

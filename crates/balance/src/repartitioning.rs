@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
+use warpsim_partition::{Load, Profile};
 
 use crate::history::History;
 use crate::holdings::Holdings;
@@ -201,7 +201,7 @@ impl Repartitioner {
 
 #[cfg(test)]
 mod tests {
-    use warpsim_engine::HostId;
+    use warpsim_catalog::HostId;
     use warpsim_model::Segment;
 
     use super::*;

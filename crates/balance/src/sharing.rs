@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::partition::{ClusterShape, Outlook, Partition};
-use warpsim_engine::{HostId, Profile};
+use warpsim_catalog::HostId;
 use warpsim_model::Segment;
+use warpsim_partition::Profile;
+use warpsim_partition::{ClusterShape, Outlook, Partition};
 
 use crate::history::History;
 use crate::holdings::Holdings;

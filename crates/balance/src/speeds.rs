@@ -1,6 +1,6 @@
 //! How fast each host's workers are, since the processors of one cluster may differ by a factor of two.
 
-use warpsim_engine::Load;
+use warpsim_partition::Load;
 
 use crate::sharing::{SPEEDS, USUAL_SPEED};
 

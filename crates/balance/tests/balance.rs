@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement, Sharing};
-use warpsim_engine::{HostId, Load, Profile};
+use warpsim_catalog::HostId;
 use warpsim_model::{Segment, Time};
+use warpsim_partition::{Load, Profile};
 
 const LPS: u32 = 1024;
 const WORKERS: usize = 4;

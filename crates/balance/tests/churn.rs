@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use warpsim_balance::Sharing;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 use warpsim_model::{Random, Segment, Time};
 
 const LPS: usize = 4096;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement, Sharing};
-use warpsim_engine::partition::Outlook;
-use warpsim_engine::{HostId, Load, Owners, Profile, Traffic};
+use warpsim_catalog::{HostId, Owners};
 use warpsim_model::{LpId, Random, Segment, Time};
+use warpsim_partition::Outlook;
+use warpsim_partition::{Load, Profile, Traffic};
 
 const HOSTS: u32 = 8;
 const STAGES: u32 = 4;

@@ -1,13 +1,18 @@
-//! The names of checkpoints and their files, which the recovery protocol and the store have in common.
+//! What the engine, the recovery protocol and the store have in common: the names of hosts, of checkpoints and of their
+//! files, who owns which LPs, and the totals of events.
 
 mod epoch;
+mod host_id;
+mod owners;
 mod rows;
+mod totals;
 
 pub use epoch::EpochId;
+pub use host_id::HostId;
+pub use owners::{Owners, at_places, count_lps};
 pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
 use serde::{Deserialize, Serialize};
-pub use warpsim_engine::Owners;
-use warpsim_engine::Totals;
+pub use totals::{Digest, Totals};
 use warpsim_model::Time;
 
 /// Names a run under one authority. It is drawn at the first start, and the authority and every host's disk keep it.

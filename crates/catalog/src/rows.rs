@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::HostId;
 use serde::{Deserialize, Serialize};
-use warpsim_engine::HostId;
 
 use crate::EpochId;
 

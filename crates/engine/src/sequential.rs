@@ -6,9 +6,11 @@ use warpsim_model::kernel::{Call, Effects, Envelope, Rows};
 use warpsim_model::{Event, Impossible, LpId, Model, Output, Time};
 
 use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
+use crate::count_lps;
 use crate::event_queue::EventQueue;
-use crate::execution::{Process, count_lps};
+use crate::execution::Process;
 use crate::fetch::fetch_ahead;
+use crate::ledger::Counting;
 use crate::ledger::fingerprint;
 use crate::lookahead::Lookaheads;
 use crate::panics::silence_model_panics;

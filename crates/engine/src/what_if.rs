@@ -8,7 +8,8 @@ use warpsim_model::kernel::{Call, Counters, Effects, Envelope, Key};
 use warpsim_model::{Change, Divergence, Event, LpId, Model, Output, Table, TableId, Time};
 
 use crate::block::shard::{OpenShard, Shard};
-use crate::execution::{Process, count_lps};
+use crate::count_lps;
+use crate::execution::Process;
 use crate::ledger::fingerprint;
 use crate::lookahead::Lookaheads;
 use crate::panics::silence_model_panics;

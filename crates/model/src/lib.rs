@@ -116,6 +116,8 @@ mod context;
 mod credits;
 mod design;
 mod event;
+#[doc(hidden)]
+pub mod expectation;
 mod impossible;
 #[doc(hidden)]
 pub mod kernel;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_catalog::RunId;
-use warpsim_engine::partition::Outlook;
 use warpsim_model::{Segment, Time};
+use warpsim_partition::Outlook;
 
 use crate::{AuthorityKind, HostId, HostsFile, Location, Memory, Roster};
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention, RunId};
-use warpsim_engine::Load;
 use warpsim_model::Time;
+use warpsim_partition::Load;
 
 use crate::{
     Announcement, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Roster,

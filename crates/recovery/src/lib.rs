@@ -45,4 +45,4 @@ pub use node::Node;
 pub use plan::{Member, Origin, Plan};
 pub use roster::{Location, Roster, RosterVersion};
 pub use sickness::failure_policy::Failure;
-pub use warpsim_engine::HostId;
+pub use warpsim_catalog::HostId;

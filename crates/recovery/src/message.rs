@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use warpsim_catalog::Totals;
 use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange, Retention};
-use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
+use warpsim_partition::Load;
 
 use crate::authority::{Knowledge, Latest};
 use crate::lease::LeaseTimes;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use warpsim_balance::Sharing;
+use warpsim_catalog::Totals;
 use warpsim_catalog::{
     CheckpointFileId, Commit, CommitDelta, EpochId, Inventory, PieceLocation, locate_rows,
 };
-use warpsim_engine::Totals;
-use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
+use warpsim_partition::Partition;
 
 use crate::{Config, HostId, Location, RosterVersion};
 

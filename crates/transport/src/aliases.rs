@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::{fs, io};
 
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::{BindError, Network};
 

@@ -10,7 +10,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::credentials::CERTIFICATE_NAME;
 use crate::handshake::Hello;

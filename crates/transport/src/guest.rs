@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::interface::source_address_towards;
 use crate::{Credentials, Host, HostName, Hosts, Identity, Interface, Network};

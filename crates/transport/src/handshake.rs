@@ -2,7 +2,7 @@
 //! secret. One user's runs may share a secret, so this shows that it is the right host of the same run.
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::{Host, Secret};
 

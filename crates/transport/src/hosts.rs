@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::host_ranges::{self, MOST_HOSTS};
 

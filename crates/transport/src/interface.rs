@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, UdpSocket};
 
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::{HostName, Hosts};
 

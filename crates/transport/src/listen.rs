@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::gate::{Admitted, HANDSHAKE_TIMEOUT, QUEUE_LENGTH};
 use crate::handshake::Hello;

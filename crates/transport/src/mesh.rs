@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{self, Notify, OwnedMutexGuard, watch};
 use tokio::time::timeout;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::link::Writer;
 use crate::{Channel, DialError, Network, PeerConnection};

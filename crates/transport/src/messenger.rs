@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::{Channel, DialError, Network, PeerConnection};
 

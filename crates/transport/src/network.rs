@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::net::sockopt;
 use tokio::net::TcpSocket;
 use tokio_rustls::TlsConnector;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;

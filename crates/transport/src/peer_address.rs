@@ -70,7 +70,7 @@ impl PeerAddress {
 
 #[cfg(test)]
 mod tests {
-    use warpsim_engine::HostId;
+    use warpsim_catalog::HostId;
 
     use super::*;
     use crate::{Channel, Credentials, Network, Secret};

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::Network;
 use crate::hosts::Host;

@@ -17,7 +17,7 @@ use futures_util::future::join_all;
 use rustix::process::geteuid;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 
 use crate::{BindError, Channel, DialError, Network, udp_sockets};
 

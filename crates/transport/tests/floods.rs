@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 use warpsim_transport::{Channel, Credentials, Network, Secret, random};
 
 const DEADLINE: Duration = Duration::from_secs(120);

@@ -4,7 +4,7 @@
 use std::io::Read;
 use std::process::{Command, Stdio};
 
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 use warpsim_transport::{Credentials, Network, Secret};
 
 /// The kernel lists sockets by their ports, so some of the paused copies are among the last.

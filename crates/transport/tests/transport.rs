@@ -7,7 +7,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use warpsim_engine::HostId;
+use warpsim_catalog::HostId;
 use warpsim_transport::{
     BindError, Channel, Credentials, Delivery, DialError, Hosts, LinkFailure, Mesh, Messenger, Mismatch,
     Network, Secret,

@@ -3,51 +3,22 @@
 // Some helpers serve only the commands that need the network model. The full build still finds what nothing uses.
 #![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]
 
-mod arguments;
-mod bar_terminal;
 mod check;
-mod claim;
 mod commands;
-mod directory;
-mod display;
 mod examples;
 mod explain;
-mod failure;
-mod forecast;
-mod host;
 mod interruption;
-mod kept_checkpoints;
-mod launch;
-mod launched_hosts;
-mod outcome;
-mod outlet;
-mod overwrite;
-mod overwrite_order;
-mod partial;
-mod preemption;
+#[cfg(feature = "network")]
+mod network;
 mod provenance;
-mod publish;
-mod received_pieces;
-mod records;
 mod report;
 mod retry;
 mod run;
-mod run_names;
-mod scenario;
 mod sequential;
-mod service_url;
-mod set_aside;
-mod slurm;
-mod store_requests;
-mod sweep;
-mod tables;
 mod tiny_run;
 #[cfg(feature = "network")]
 mod traced_replay;
-mod upgrade;
 mod verify;
-mod what_if;
-mod worker_time;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
@@ -56,12 +27,21 @@ use std::sync::Arc;
 use clap::Parser;
 use commands::{Arguments, Command};
 use failure::{Failure, While};
+#[cfg(feature = "network")]
+pub use network::network;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use scenario::ModelKind;
 use scenario::Scenario;
+use warpsim_command::{
+    arguments, claim, directory, display, failure, forecast, host, kept_checkpoints, outcome, outlet,
+    overwrite, overwrite_order, partial, preemption, publish, records, run_names, scenario, service_url,
+    set_aside, slurm, tables, upgrade, what_if,
+};
+use warpsim_launcher as launch;
 use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Finisher, Simulation, Template, Witness};
+use warpsim_study as sweep;
 
 #[cfg(feature = "allocator")]
 #[global_allocator]

@@ -7,5 +7,5 @@ fn main() -> std::process::ExitCode {
     if let Some(hash) = option_env!("WARPSIM_SOURCE_HASH") {
         warpsim_cluster::set_source_hash(hash);
     }
-    warpsim::main(&[ModelKind::of::<warpsim_network::Network>(), ModelKind::of::<warpsim_phold::Phold>()])
+    warpsim::main(&[warpsim::network(), ModelKind::of::<warpsim_phold::Phold>()])
 }

@@ -5,8 +5,7 @@ mod halo;
 mod slim_fly;
 mod swift;
 
-use warpsim::ModelKind;
-use warpsim_network::{Kinds, Network};
+use warpsim_network::Kinds;
 
 fn main() -> std::process::ExitCode {
     Kinds::built_in()
@@ -15,5 +14,5 @@ fn main() -> std::process::ExitCode {
         .traffic("halo", halo::ABOUT, halo::Halo::new)
         .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .install();
-    warpsim::main(&[ModelKind::of::<Network>()])
+    warpsim::main(&[warpsim::network()])
 }

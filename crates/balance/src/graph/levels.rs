@@ -1,6 +1,6 @@
 //! Going down to the coarsest graph, and back up with an assignment.
 
-use warpsim_engine::Owners;
+use warpsim_catalog::Owners;
 use warpsim_model::LpId;
 
 use super::assignment::Assignment;

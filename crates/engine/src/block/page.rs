@@ -4,6 +4,7 @@ use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Event, Model};
 
 use crate::Ledger;
+use crate::ledger::Counting;
 
 /// How many steps a page holds.
 pub(super) const LINES: u32 = 32;

@@ -10,6 +10,7 @@ use super::calendar::quanta::Taken;
 use super::{Turn, Workspace};
 use crate::Malformed;
 use crate::fetch::fetch_ahead;
+use crate::ledger::Counting;
 
 /// Whether an event may have to be undone.
 #[derive(Clone, Copy, PartialEq, Eq)]

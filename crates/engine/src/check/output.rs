@@ -5,8 +5,9 @@ use warpsim_model::kernel::{Call, Effects, Rows};
 use warpsim_model::{Impossible, LpId, Model, Output, Statistics, Table, TableId, Time, ensure};
 
 use super::behaviour::{hash_in_any_order, reload, save};
+use crate::count_lps;
 use crate::diagnostic::show;
-use crate::execution::{Process, count_lps};
+use crate::execution::Process;
 use crate::lookahead::Lookaheads;
 use crate::panics::{attempt, catch};
 

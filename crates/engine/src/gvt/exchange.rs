@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use warpsim_model::kernel::Key;
 
-use super::grid::Grid;
+use super::Grid;
 use super::report::Report;
 
 pub(crate) struct Exchange {

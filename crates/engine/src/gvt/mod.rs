@@ -17,13 +17,12 @@
 //! `last_real` and the counts, so it can be given more to carry.
 
 mod exchange;
-pub(crate) mod fronts;
-mod grid;
 mod report;
 mod termination;
 
 pub(crate) use exchange::Exchange;
-pub use grid::Grid;
 pub(crate) use report::horizon;
 pub use report::{Pace, Report, WindowReport};
 pub(crate) use termination::{Decision, Termination};
+pub use warpsim_partition::Grid;
+pub(crate) use warpsim_partition::fronts;

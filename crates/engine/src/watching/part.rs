@@ -11,6 +11,7 @@ use crate::block::calendar::{Calendar, Room};
 use crate::block::shard::{Checkpoint, OpenShard};
 use crate::execution::Process;
 use crate::fetch::fetch_ahead;
+use crate::ledger::Counting;
 use crate::lookahead::Lookaheads;
 
 /// With so many events for each LP in a turn, it is quicker to fetch all their state than to wait for each piece.

@@ -26,6 +26,7 @@ impl<V> Default for FlatMap<V> {
 
 impl<V> FlatMap<V> {
     #[inline(always)]
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks that")]
     pub fn len(&self) -> usize {
         self.len
     }

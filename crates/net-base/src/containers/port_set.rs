@@ -105,6 +105,7 @@ impl PortSet {
 
     /// How many ports it has.
     #[inline]
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks that")]
     pub fn len(&self) -> u32 {
         self.pages().map(|page| page.bits.count_ones()).sum()
     }

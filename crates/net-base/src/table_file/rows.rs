@@ -132,6 +132,7 @@ impl<'t> Rows<'t> {
         }
     }
 
+    #[expect(clippy::should_implement_trait, reason = "a row borrows from the reader")]
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Flaw> {
         let is_empty = |byte: u8| byte == self.separator || byte == b'"' || byte.is_ascii_whitespace();
         let (text, comment) = loop {

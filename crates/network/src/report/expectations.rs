@@ -5,7 +5,9 @@ use std::cmp::Ordering;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
+use warpsim_model::Invalid;
+pub use warpsim_model::expectation::describe_verdict;
+use warpsim_model::expectation::{RELATIONS, Relation, Unit};
 
 use crate::scenario::keys::Keys;
 
@@ -29,11 +31,6 @@ enum Bound {
     Text(String),
     Flag(bool),
 }
-
-/// A key, and how a figure must compare with its value.
-type Relation = (&'static str, fn(Ordering) -> bool);
-const RELATIONS: [Relation; 3] =
-    [("at_least", Ordering::is_ge), ("at_most", Ordering::is_le), ("equals", Ordering::is_eq)];
 
 pub struct Expectation {
     figure: String,
@@ -168,28 +165,6 @@ impl Expectation {
     }
 }
 
-/// An entry of a result's `expectations` for people to read: its exact `text`, with the value in its bound's unit.
-pub fn describe_verdict(verdict: &Value) -> String {
-    let text = verdict["text"].as_str().unwrap_or_default();
-    match (verdict["figure"].as_str(), in_unit_of_bound(verdict), text.split_once(", and must be ")) {
-        (Some(figure), Some(value), Some((_, terms))) => format!("{figure} is {value}, and must be {terms}"),
-        _ => text.to_owned(),
-    }
-}
-
-/// To four significant digits, or as many more as tell it from its bounds.
-fn in_unit_of_bound(verdict: &Value) -> Option<String> {
-    let (unit, value) = (Unit::of(verdict["figure"].as_str()?)?, verdict["value"].as_f64()?);
-    let bounds = Vec::from_iter(RELATIONS.iter().filter_map(|(key, _)| verdict[key].as_f64()));
-    let bound = unit.show(bounds.last().filter(|&&bound| bound > 0.0)?.round() as u64);
-    let name = bound.trim_start_matches(|c: char| !c.is_alphabetic());
-    let scale = unit.parse(&format!("1{name}")).ok()? as f64;
-    let is_faithful =
-        |shown: &f64| bounds.iter().all(|it| shown.total_cmp(&(it / scale)) == value.total_cmp(it));
-    let mut roundings = (3..17).filter_map(|decimals| format!("{:.decimals$e}", value / scale).parse().ok());
-    roundings.find(is_faithful).map(|shown| format!("{shown}{name}"))
-}
-
 fn compare(found: &Value, bound: &Value) -> Option<Ordering> {
     match (found.as_u64().zip(bound.as_u64()), found.as_f64().zip(bound.as_f64())) {
         (Some((found, bound)), _) => Some(found.cmp(&bound)),
@@ -222,40 +197,5 @@ fn find<'a>(result: &'a Value, figure: &str) -> Result<&'a Value, (String, Strin
             Err((format!("`{figure}` is not a single figure"), options(value)))
         }
         _ => Ok(value),
-    }
-}
-
-/// What a figure counts, as its name tells.
-#[derive(Clone, Copy)]
-enum Unit {
-    Picoseconds,
-    BitsASecond,
-    Bytes,
-}
-
-impl Unit {
-    fn of(figure: &str) -> Option<Self> {
-        figure.split(['.', '_']).find_map(|word| match word {
-            "ps" => Some(Self::Picoseconds),
-            "bps" => Some(Self::BitsASecond),
-            "bytes" => Some(Self::Bytes),
-            _ => None,
-        })
-    }
-
-    fn parse(self, text: &str) -> Result<u64, String> {
-        match self {
-            Self::Picoseconds => text.parse().map(|Time(count)| count),
-            Self::BitsASecond => text.parse().map(|Bandwidth(count)| count),
-            Self::Bytes => text.parse().map(|Bytes(count)| count),
-        }
-    }
-
-    fn show(self, count: u64) -> String {
-        match self {
-            Self::Picoseconds => Time(count).to_string(),
-            Self::BitsASecond => Bandwidth(count).to_string(),
-            Self::Bytes => Bytes(count).to_string(),
-        }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement};
+use warpsim_catalog::Totals;
 use warpsim_catalog::{CheckpointId, CommitDelta, Retention};
-use warpsim_engine::Totals;
 use warpsim_model::Time;
 
 use crate::authority::Latest;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Resize, Sharing};
-use warpsim_engine::Load;
+use warpsim_partition::Load;
 
 use crate::context::Context;
 use crate::leader::epoch::{Epoch, Migration};

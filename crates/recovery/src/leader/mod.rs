@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::Sharing;
-use warpsim_engine::Scaling;
+use warpsim_partition::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;

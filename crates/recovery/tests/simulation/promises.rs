@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use warpsim_catalog::Totals;
 use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
-use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId, Location, Plan, RunState};
 

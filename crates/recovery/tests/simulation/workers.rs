@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
-use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
+use warpsim_partition::{Load, Profile};
 use warpsim_recovery::{Failure, HostId, Input, Pids, Plan, Stored};
 
 use crate::machine::{DiskTask, EpochTask, Sickness};

@@ -8,6 +8,7 @@ use warpsim_model::{Model, prefetch_at};
 use crate::Totals;
 use crate::block::Lp;
 use crate::fetch::fetch_head;
+use crate::ledger::Counting;
 use crate::panics::attempt;
 
 /// How many credits ahead to fetch a port. Its LP is fetched twice as far ahead.

@@ -10,6 +10,7 @@ use super::run::{Run, Running};
 use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
 use crate::current_event::CurrentEvent;
+use crate::ledger::Counting;
 use crate::panics::{catch, catch_in_loop};
 
 impl<M: Model> Run<'_, M> {

@@ -12,6 +12,7 @@ use crate::block::calendar::sorting::Ticket;
 use crate::block::quantum_room::Late;
 use crate::block::{Bug, FastPathFailure, Lp};
 use crate::current_event::{self, CurrentEvent};
+use crate::ledger::Counting;
 use crate::lookahead::Lookaheads;
 use crate::panics::{attempt, handler};
 use crate::{Diagnostic, Totals};

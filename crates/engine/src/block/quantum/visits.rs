@@ -12,6 +12,7 @@ use warpsim_model::{Event, Impossible, LpId, Model, Time, Visitor, Visits};
 use super::run::{Run, Running};
 use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
+use crate::ledger::Counting;
 use crate::panics::hook;
 
 /// How many visits ahead to fetch an LP, what that points to, and what those point to.

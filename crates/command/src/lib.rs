@@ -1,0 +1,37 @@
+//! What warpsim's commands share: their flags, scenarios, failures and terminal output, and a run's folder.
+//!
+//! Programs use it through the `warpsim` crate.
+
+#![allow(missing_docs, reason = "only what the `warpsim` crate exports is for users")]
+
+pub mod arguments;
+mod bar_terminal;
+pub mod claim;
+pub mod directory;
+pub mod display;
+pub mod failure;
+pub mod forecast;
+pub mod host;
+pub mod kept_checkpoints;
+pub mod launched_hosts;
+pub mod outcome;
+pub mod outlet;
+pub mod overwrite;
+pub mod overwrite_order;
+pub mod partial;
+pub mod preemption;
+pub mod publish;
+mod received_pieces;
+pub mod records;
+pub mod run_names;
+pub mod scenario;
+pub mod service_url;
+pub mod set_aside;
+pub mod slurm;
+#[cfg(test)]
+mod statuses;
+pub mod store_requests;
+pub mod tables;
+pub mod upgrade;
+pub mod what_if;
+pub mod worker_time;

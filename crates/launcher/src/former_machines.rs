@@ -1,0 +1,335 @@
+//! A start may leave out machines that the run had at its last commit, and only those may have that commit, or a file of it. So it
+//! first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::Metadata;
+use std::io::BufReader;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+use warpsim_catalog::{Commit, RunId};
+use warpsim_cluster::{
+    Folder, LOCK, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in,
+    saved_name, say_if_slow,
+};
+use warpsim_model::Time;
+use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
+use warpsim_store::{Lock, own};
+use warpsim_transport::Hosts;
+
+use super::Fleet;
+use super::collection::Collection;
+use super::gathered::Gathered;
+use super::holdings::Transfer;
+use super::logins::Logins;
+use super::protocol::{HostConfig, Query, encode};
+use crate::failure::{Failure, While};
+use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
+use crate::preemption::StopSignals;
+use crate::records::Stores;
+use crate::{directory, display};
+
+/// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
+pub(super) const FILE: &str = "machines.json";
+const LOGIN_PAUSE: Duration = Duration::from_secs(2);
+
+/// The machines that were listed at the launcher's last commit.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FormerMachines {
+    /// That launcher's id. A copy of its folder has another, and must leave the original's hosts alone.
+    launcher: Option<RunId>,
+    /// Whether that commit went to a store, so that they have none of its files.
+    had_store: bool,
+    /// Each with the number of one of its hosts.
+    machines: BTreeMap<String, HostId>,
+    /// The words of its `--launch`. A Slurm job has none.
+    template: Option<Vec<String>>,
+}
+
+/// The start of the run that asks.
+struct Start<'a> {
+    out: &'a Path,
+    settings: &'a Settings,
+    /// The machines on which it launches hosts, and its `--launch`.
+    listed: BTreeSet<&'a str>,
+    template: Option<&'a [String]>,
+    signals: &'a StopSignals,
+}
+
+/// Tells `config` of the latest checkpoint that this machine has, or can get from the run's former machines. Those are left alone
+/// while another launcher lives, which the lock shows. The `floor` comes with whether a run on this machine has made it.
+pub(super) fn find_checkpoint(
+    (fleet, config): (&Fleet, &mut HostConfig),
+    out: &Path,
+    (floor, has_run_here): (Time, bool),
+    gathered: &mut Gathered,
+    signals: &StopSignals,
+) -> (Recalled, Option<Lock>) {
+    let slow = display::warn_if_disk_is_slow(out);
+    let listed = config.hosts.0.iter().map(|host| host.name.as_str()).collect();
+    let start = Start { out, settings: &config.settings, listed, template: fleet.template(), signals };
+    let (former, (lock, is_alone)) = (FormerMachines::read(&start), start.lock_as_launcher());
+    let lacks_machines = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
+    let may_lack_folders = floor > Time::ZERO && (has_run_here || lacks_machines);
+    let (mut found, mut recalled) = (gathered.inherit(may_lack_folders), Recalled::default());
+    drop(slow);
+    if let Some(former) = former.filter(|_| lacks_machines && is_alone) {
+        recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
+        found = gathered.inherit(may_lack_folders);
+    }
+    config.gathered = found.map(|found| (found, lacks_machines));
+    (recalled, lock)
+}
+
+/// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
+pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) -> Result<(), Failure> {
+    let slow = display::warn_if_disk_is_slow(out);
+    let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
+    let Some(former) = FormerMachines::read(&start) else { return Ok(()) };
+    let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
+    let mut gathered = Gathered::new(out, &settings.job);
+    let found = gathered.inherit(true);
+    let sees_all_hosts = Folder::has_all_hosts_of(out, &settings.job, floor);
+    drop(slow);
+    let here = gathered.sound_time(found.as_ref());
+    if here < floor || !sees_all_hosts {
+        // Their later commit must not pass for a sign that this folder was removed.
+        let last = Stores::of_run(out, &settings.job, None).ok().and_then(|all| all.last_commit().ok()?);
+        admit_start(out, settings.options.until, last.map_or(floor, |last| last.time.max(floor)))?;
+        signals.catch_interrupt()?;
+        let recalled = former.recall(&start, (&gathered, here), floor);
+        let stopped = recalled.stopped.iter().map(String::as_str).collect();
+        _ = LaunchedHosts::open(out, &Hosts(Vec::new()))
+            .and_then(|all| all.close(&stopped, &BTreeSet::new()));
+    }
+    Ok(())
+}
+
+impl Start<'_> {
+    fn records(&self) -> PathBuf {
+        directory::of_launcher(self.out).join(saved_name(&self.settings.job))
+    }
+
+    fn record(&self, commit: &Commit) -> Result<(), Failure> {
+        let abridged = Commit::abridged(commit.checkpoint, commit.totals);
+        Stores::in_folder(&self.records())?.record(&abridged).while_("writing")
+    }
+
+    /// Takes the lock that each launcher of a folder shares while it lives. Returns it with whether no other does.
+    fn lock_as_launcher(&self) -> (Option<Lock>, bool) {
+        let take = |exclusive| Lock::try_take(&self.records().join(LOCK), exclusive);
+        let is_alone = !matches!(take(true), Ok(None));
+        (take(false).ok().flatten(), is_alone)
+    }
+
+    /// Whether a run on this machine has committed to a store since the launcher's last commit.
+    fn has_gone_on_in_a_store(&self) -> bool {
+        let name = saved_name(&self.settings.job);
+        let launchers = last_recorded(&directory::of_launcher(self.out), &name).unwrap_or(Time::MAX);
+        let folders = Folder::all(self.out).into_iter().flatten();
+        folders
+            .map(|(_, folder)| remembered_in(&folder, &name))
+            .any(|memory| memory.has(AuthorityKind::Store) && memory.committed() >= launchers)
+    }
+
+    /// What the machines of this launcher's run are asked.
+    fn query(&self, launcher: RunId) -> Query {
+        let name = saved_name(&self.settings.job);
+        let run = match LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd) {
+            Some(run) => (AuthorityKind::Etcd, run),
+            None => (AuthorityKind::Launcher(launcher), launcher),
+        };
+        Query::Recall { out: self.settings.out.clone(), name, run }
+    }
+}
+
+impl FormerMachines {
+    /// The text of the [`FILE`] for the hosts that are listed now.
+    pub fn describe(fleet: &Fleet, config: &HostConfig) -> Vec<u8> {
+        let hosts = config.hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
+        let machines = hosts.filter(|(_, host)| !config.edits.removed.contains(host)).collect();
+        serde_json::to_vec(&Self {
+            launcher: config.launch.run,
+            had_store: config.settings.store.is_some(),
+            machines,
+            template: fleet.template().map(Vec::from),
+        })
+        .expect("it is plain data")
+    }
+
+    fn read(start: &Start) -> Option<Self> {
+        let file = own::open(&start.records().join(FILE)).ok()?;
+        let mut former: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
+        // Whoever could have written the file would choose a command for this user to run.
+        let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
+        former.template.take_if(|_| !file.metadata().is_ok_and(is_private));
+        Some(former)
+    }
+
+    /// Those whose disks this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`, since
+    /// only their records matter then.
+    fn out_of_sight(&self, start: &Start, has_last_checkpoint: bool) -> Vec<&str> {
+        let folders = has_last_checkpoint.then(|| Folder::all(start.out).ok()).flatten().unwrap_or_default();
+        let here = BTreeSet::from_iter(folders.iter().filter_map(|(_, folder)| Folder::last_machine(folder)));
+        let machines = self.machines.keys().map(String::as_str);
+        machines.filter(|&machine| !start.listed.contains(machine) && !here.contains(machine)).collect()
+    }
+
+    /// Whether so many of them could have all copies of a file.
+    fn could_have_all_copies(&self, machines: usize) -> bool {
+        machines >= self.machines.len().clamp(1, COPIES)
+    }
+
+    /// Asks them, even if their folders are on this disk, since a host that still runs keeps its own locked. The user is told if
+    /// the last commit, at `floor`, may stay out of sight.
+    fn recall(&self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
+        let _notice =
+            say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
+        let mut dropped = self.out_of_sight(start, here >= floor);
+        if self.had_store || start.has_gone_on_in_a_store() {
+            return Recalled::default();
+        }
+        let recalled = self.ask(start, dropped.len(), (gathered, here), floor).unwrap_or_default();
+        dropped.retain(|&machine| !recalled.answered.contains(machine));
+        if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
+            let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
+            dropped.truncate(MACHINES_SHOWN);
+            display::warn(&format!(
+                "the commit at {floor} has files on {}{more}, which this run can't reach. If only they have one, that \
+                 work is done again. To keep it, stop and go on with those machines; a --store lets a run go on anywhere",
+                dropped.join(", ")
+            ));
+        }
+        recalled
+    }
+
+    /// Gathers their latest checkpoint, unless one as late is `here`, or on the machines that are still listed.
+    fn ask(
+        &self,
+        start: &Start,
+        dropped: usize,
+        (gathered, here): (&Gathered, Time),
+        floor: Time,
+    ) -> Option<Recalled> {
+        // A folder that has come from elsewhere has no id, so no command that it names is run.
+        let launcher =
+            LauncherId::read(start.out).map(|id| id.run).filter(|&id| Some(id) == self.launcher)?;
+        let template = start.template.or(self.template.as_deref())?;
+        if start.template.is_none() {
+            display::warn("logging in to the machines of the run's last commit, as its last launch did");
+        }
+        let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
+        let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
+        let mut logins = Logins::open(&fleet, machines, &start.query(launcher));
+        let lacked = if here < floor { floor } else { Time::ZERO };
+        let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
+        let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
+        let at_hand = here.max(collection.latest_on(listed));
+        // Its files may be lost, and the next start may not reach these machines.
+        if let Some(last) = collection.last_commit().filter(|last| last.time() > floor)
+            && let Err(why) = start.record(last)
+        {
+            display::warn(&format!("the former machines' last commit was not recorded here ({why})"));
+        }
+        recalled.whole = collection.latest_on(self.machines.values());
+        if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
+            display::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+        }
+        Some(recalled)
+    }
+
+    /// A machine may be booting, so logins that fail are tried again until the offers make up the checkpoint that is `lacked`.
+    fn await_offers(
+        &self,
+        logins: &mut Logins,
+        dropped: usize,
+        lacked: Time,
+        signals: &StopSignals,
+    ) -> (Collection, Recalled) {
+        let (mut collection, mut recalled) = (Collection::default(), Recalled::default());
+        let mut awaited = BTreeMap::from_iter(self.machines.iter().map(|(machine, &host)| (host, machine)));
+        let limit = |recalled: &Recalled| {
+            let unheard = self.machines.len() - recalled.stopped.len();
+            if self.could_have_all_copies(unheard.min(dropped)) {
+                timeouts::LISTENING
+            } else {
+                timeouts::START
+            }
+        };
+        let (began, mut failed, mut next_try) = (Instant::now(), BTreeMap::<_, &String>::new(), LOGIN_PAUSE);
+        let mut is_lacking = lacked > Time::ZERO;
+        while (!awaited.is_empty() || is_lacking && !failed.is_empty())
+            && began.elapsed() < limit(&recalled)
+            && signals.strongest().is_none()
+        {
+            if is_lacking && began.elapsed() >= next_try {
+                next_try = began.elapsed() + LOGIN_PAUSE;
+                failed.iter().for_each(|(&host, machine)| logins.add(host, machine));
+                awaited.append(&mut failed);
+            }
+            let Some((host, answer)) = logins.poll() else { continue };
+            let Some(machine) = awaited.remove(&host) else { continue };
+            if let Ok(Transfer::Offer(offer)) = answer {
+                recalled.answered.insert(machine.clone());
+                recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| machine.clone()));
+                recalled.floor = recalled.floor.max(offer.recorded);
+                collection.note_offer(host, offer);
+            } else {
+                failed.insert(host, machine);
+            }
+            if awaited.is_empty() {
+                is_lacking = collection.latest_on(self.machines.values()) < lacked;
+            }
+        }
+        (collection, recalled)
+    }
+
+    fn await_files(
+        &self,
+        logins: &mut Logins,
+        mut collection: Collection,
+        (gathered, here): (&Gathered, Time),
+        signals: &StopSignals,
+    ) -> Result<(), Failure> {
+        let (intake, mut heard) = (gathered.intake()?, Instant::now());
+        loop {
+            if logins.is_any_sending_file() {
+                heard = Instant::now();
+            } else if heard.elapsed() > timeouts::TABLE_CHUNK {
+                collection.give_up_on_senders();
+                heard = Instant::now();
+            }
+            for (host, files) in collection.requests(here.saturating_add(Time(1))) {
+                logins.send(host, encode(&Transfer::Want(files)));
+            }
+            if let Some(commit) = collection.complete() {
+                return intake.record(commit);
+            } else if !collection.has_target() || signals.strongest().is_some() {
+                return Ok(());
+            }
+            match logins.poll() {
+                Some((host, Ok(transfer))) => {
+                    intake.take(host, transfer, &mut collection)?;
+                    heard = Instant::now();
+                }
+                Some((host, Err(_))) => collection.note_lost(|other| other == host),
+                None => {}
+            }
+        }
+    }
+}
+
+/// What the former machines have said.
+#[derive(Default)]
+pub(super) struct Recalled {
+    /// The last commit that any has recorded.
+    pub floor: Time,
+    /// The latest checkpoint of which they have every file.
+    whole: Time,
+    answered: BTreeSet<String>,
+    /// Those on which no host of the run is left.
+    pub stopped: Vec<String>,
+}

@@ -1,0 +1,74 @@
+//! What answers a launcher's [`Query`] on each machine.
+
+use std::io;
+use std::path::Path;
+
+use warpsim_catalog::RunId;
+use warpsim_cluster::{Error, Folder, Settings, build_hash, remembered_in};
+use warpsim_model::Time;
+use warpsim_recovery::{AuthorityKind, Memory};
+use warpsim_transport::Secret;
+
+use super::control_socket::stop_other_launches;
+use super::holdings::{Offer, Transfer};
+use super::protocol::{Query, decode, encode};
+use crate::failure::{Failure, While};
+use crate::overwrite_order::FolderMark;
+use crate::records::{self, Stores};
+use crate::{directory, display, overwrite};
+
+pub fn answer_query() -> Result<(), Failure> {
+    say(&build_hash().while_("reading this program")?);
+    let mut lines = io::stdin().lines().map_while(Result::ok);
+    match lines.next().as_deref().and_then(decode) {
+        Some(Query::Trial(settings, mark)) => {
+            say(&try_host(&settings, mark).map_err(|failure| Error::from(failure).named()))
+        }
+        Some(Query::GiveUp { settings, order }) => {
+            let keeps_checkpoints = order.is_none() || order != crate::set_aside::order_in(&settings.out);
+            say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
+        }
+        Some(Query::Recall { out, name, run }) => {
+            let places = recall(&out, &name, run)?;
+            say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));
+            while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
+                files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
+            }
+        }
+        None => eprintln!("the command in --launch must pass standard input on"),
+    }
+    Ok(())
+}
+
+fn say(answer: &impl serde::Serialize) {
+    display::print(encode(answer).trim_end());
+}
+
+/// Returns whether the job is new to this machine.
+fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result<bool, Failure> {
+    // The launcher has judged its own folder, and holds its locks.
+    if launchers_folder.is_none() || launchers_folder != FolderMark::of(&settings.out) {
+        overwrite::Successor::enter(&settings.out, &settings.job)?;
+        overwrite::try_disk(&settings.out, &settings.job)?;
+    }
+    for file in settings.job.large_files.values() {
+        let file: &Path = file.as_ref();
+        let open = std::fs::File::open(file);
+        open.map_err(|error| Error::of_path(format_args!("can't read {}", file.display()), &error))?;
+    }
+    records::runtime()?.block_on(settings.try_services())?;
+    Ok(!overwrite::has_run_of(&settings.out, &settings.job))
+}
+
+/// Stops the run's hosts, and opens their checkpoints. Hosts that have another id are another start's, which has taken the machine
+/// over. They are left running, but their commits count like any others.
+fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> Result<Vec<Stores>, Failure> {
+    directory::require_own(out, &[directory::HOSTS])?;
+    let (folders, mut memory) = (Folder::all(out).while_("listing the hosts' folders")?, Memory::default());
+    folders.iter().for_each(|(_, folder)| memory.merge(&remembered_in(folder, name)));
+    if memory.run_under(authority) == Some(run) {
+        stop_other_launches(out, &Secret::generate());
+    }
+    let places = folders.iter().map(|(_, folder)| folder.join(name)).filter(|place| place.exists());
+    Ok(places.filter_map(|place| Stores::in_folder(&place).ok()).collect())
+}

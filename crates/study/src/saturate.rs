@@ -1,0 +1,285 @@
+//! `warpsim saturate`: a bisection for the load at which the first traffic entry saturates the network.
+//!
+//! Its runs are short, so their answer is confirmed by longer ones. If those disagree, it searches on with such runs.
+//! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::thread;
+
+use clap::Args;
+use miette::miette;
+use serde_json::json;
+
+use super::capacity::{self, RATE, Service};
+use super::plan::{Plan, SATURATE};
+use super::point::Point;
+use super::probe::{Findings, LOAD, Length, Probe, Stream};
+use super::remote::{Dealer, HostFlags, Limits};
+use super::scheduler::{self, Resources, Scheduler};
+use super::status;
+use super::stored_search::stored_answer;
+use super::study::{Study, rounded, show_answer};
+use crate::display;
+use crate::failure::{Failure, While};
+use crate::preemption::StopSignals;
+use crate::scenario::{ModelKind, Source};
+use crate::upgrade::MODELS_MAY_DIFFER;
+
+/// The search ends when its bounds are this close, and within this share of the upper one too.
+const PRECISION: (f64, f64) = (0.01, 0.05);
+/// No load below this is tried.
+const LEAST_LOAD: f64 = 0.001;
+/// A bisection tries few light loads, so these shares of the highest that was carried fill in the curve.
+const LIGHT_LOADS: [f64; 3] = [0.25, 0.5, 0.75];
+/// So many loads are run side by side at most, which are those of three steps.
+const MOST_ABREAST: usize = 7;
+/// A bound is confirmed at so many times the search's error beyond it.
+const MARGIN: f64 = 2.0;
+
+#[derive(Args)]
+pub struct Flags {
+    #[command(flatten)]
+    source: Source,
+
+    /// The folder for the runs and saturation.json [default: the scenario's name, and -saturation]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    /// Worker processes of all runs together [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+
+    /// The messages of each endpoint in a run; four times as many halve the error [default: 400, or more if
+    /// endpoints are few or sizes vary]. For inference: the requests to begin with
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
+    messages: Option<u32>,
+
+    // Off, since people read the default; turn it on for a script. No gain was measured, and it has no journal entry.
+    /// Print each load that is tried, and the answer, as JSON lines
+    #[arg(long)]
+    json: bool,
+
+    #[command(flatten)]
+    hosts: HostFlags,
+}
+
+struct Search<'a> {
+    stream: Stream<'a>,
+    study: Study,
+    length: Length,
+    tried: Vec<(Findings, Point)>,
+    /// Why the answer has not been confirmed in full.
+    doubt: Option<&'static str>,
+}
+
+pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
+    let Flags { source, json, .. } = flags;
+    let service = Service::new(source, flags.messages, models);
+    let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose();
+    let (key, fleet) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.fleet()?);
+    let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
+    let accepted = stream.as_ref().ok().and_then(Option::as_ref);
+    if let Some(answer) = stored_answer(&out, (source, models), accepted, service.as_ref())? {
+        display::warn(&format!("Another release of warpsim made this search. {MODELS_MAY_DIFFER}"));
+        let [load, low, high] = ["load", "low", "high"].map(|key| answer[key].as_f64().unwrap_or_default());
+        let finding = answer["rate"].as_f64().map_or_else(|| finding(load, low, high), capacity::finding);
+        show_answer(&out, *json, answer, &finding);
+        return Ok(());
+    }
+    let stream = stream?;
+    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.claim()?;
+    let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
+    let _claim =
+        claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
+    let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
+    let all = Resources { cores, memory: scheduler::free_memory() };
+    let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
+    let limits = Limits { cores: flags.workers.map(usize::from), ..Limits::default() };
+    let connect = |fleet| Dealer::connect(fleet, &plan.out, limits, false, &StopSignals::default());
+    let (dealer, study) = (fleet.map(connect).transpose()?, Study { scheduler, plan, json: *json });
+    if let Some(mut service) = service {
+        service.dealer = dealer;
+        return service.search(study);
+    }
+    let mut stream = stream.expect("what is no service is a stream");
+    stream.dealer = dealer;
+    let mut search = Search { stream, study, length: Length::Usual, tried: Vec::new(), doubt: None };
+
+    let (mut low, mut high) = (0.0, 1.0);
+    loop {
+        while let Some(middle) = next_load(low, high) {
+            search.run_ahead(&loads_to_come(low, high))?;
+            *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
+        }
+        if search.confirm(low, high)? {
+            search.try_light_loads(low)?;
+        }
+        // A longer run may have moved a bound, and so does a lighter load that was too much.
+        match search.bounds() {
+            bounds if bounds == (low, high) => return search.conclude(low, high),
+            bounds => (low, high) = bounds,
+        }
+    }
+}
+
+fn finding(load: f64, low: f64, high: f64) -> String {
+    match (low, high) {
+        (0.0, _) => format!("It is saturated even at a load of {high}."),
+        (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
+        _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
+    }
+}
+
+/// The load to try between two bounds, unless they are close enough.
+fn next_load(low: f64, high: f64) -> Option<f64> {
+    (high - low > PRECISION.0.min(PRECISION.1 * high) && high > 2.0 * LEAST_LOAD)
+        .then(|| rounded((low + high) / 2.0))
+}
+
+/// Every load that the next few steps may try, in the order of the steps.
+fn loads_to_come(low: f64, high: f64) -> Vec<f64> {
+    let (mut bounds, mut loads) = (VecDeque::from([(low, high)]), Vec::new());
+    while let Some((low, high)) = bounds.pop_front().filter(|_| loads.len() < MOST_ABREAST) {
+        if let Some(middle) = next_load(low, high) {
+            bounds.extend([(low, middle), (middle, high)]);
+            loads.push(middle);
+        }
+    }
+    loads
+}
+
+impl Search<'_> {
+    /// If the first of these `loads` is yet to be run, runs it beside as many of the others as fit in the cores that it
+    /// can't use. That only fills their folders: the search takes the same steps on any machine.
+    fn run_ahead(&self, loads: &[f64]) -> Result<(), Failure> {
+        let first = self.stream.at(loads[0], self.length)?;
+        let each = self.study.resources_of(&first);
+        let room = self
+            .stream
+            .dealer
+            .as_ref()
+            .map_or(each.times_in(self.study.scheduler.all), |it| it.room_for(&first));
+        if room < 2 || Probe::is_in(&self.study.plan.path(&first)) {
+            return Ok(());
+        }
+        thread::scope(|scope| {
+            for &load in loads.iter().take(room) {
+                // A run that fails is tried again if the search comes to it, and is reported then.
+                let probe = move || _ = self.stream.probe((load, self.length), &self.study.plan, each);
+                _ = thread::Builder::new().spawn_scoped(scope, probe);
+            }
+        });
+        Ok(())
+    }
+
+    /// Whether longer runs agree that the limit is between these bounds. If not, only they are believed from now on.
+    fn confirm(&mut self, low: f64, high: f64) -> Result<bool, Failure> {
+        let has_lost_packets =
+            [low, high].iter().filter_map(|&load| self.findings(load)).any(|it| it.has_lost_packets);
+        let length =
+            if has_lost_packets && self.stream.timeout.is_some() { Length::Timeouts } else { Length::Double };
+        self.doubt = (has_lost_packets && length < Length::Timeouts).then_some(
+            "Packets were lost, and `transport.retransmit_after` is too long for any run to outlast. The limit may be far from this.",
+        );
+        if length <= self.length {
+            return Ok(true);
+        }
+        let margin = 1.0 + MARGIN * self.stream.error;
+        let (below, mut above) =
+            (rounded(low / margin), Some(rounded(high * margin)).filter(|&load| load < 1.0));
+        let is_of_few_flows = self.findings(high).is_some_and(|it| it.probe.stopped_at_ps.is_none());
+        if above.take_if(|&mut load| is_of_few_flows && !self.stream.can_judge_flows(load, length)).is_some()
+        {
+            self.doubt = Some(
+                "A link or a few flows set this limit. The network is too large to follow them through many timeouts, so it may be higher.",
+            );
+        }
+        // Lost packets can also fill their windows so slowly that a short run does not see it.
+        let below = (length == Length::Timeouts && below >= LEAST_LOAD).then_some(below);
+        for (load, should_saturate) in [(above, true), (below, false)] {
+            if let Some(load) = load
+                && self.try_load(load, length)? != should_saturate
+            {
+                self.tried.retain(|(it, _)| [above, Some(load)].contains(&Some(it.probe.load)));
+                self.length = length;
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn try_light_loads(&mut self, carried: f64) -> Result<(), Failure> {
+        let light = LIGHT_LOADS.map(|share| rounded(share * carried));
+        let light = Vec::from_iter(light.into_iter().filter(|&load| load >= LEAST_LOAD));
+        for (place, &load) in light.iter().enumerate() {
+            self.run_ahead(&light[place..])?;
+            self.is_saturated(load)?;
+        }
+        Ok(())
+    }
+
+    /// The lowest load that was not carried, after the highest that was tried below it.
+    fn bounds(&self) -> (f64, f64) {
+        let probes = || self.tried.iter().map(|(findings, _)| &findings.probe);
+        let high = probes().filter(|probe| probe.saturated).map(|probe| probe.load).fold(1.0, f64::min);
+        (probes().map(|probe| probe.load).filter(|&load| load < high).fold(0.0, f64::max), high)
+    }
+
+    fn findings(&self, load: f64) -> Option<&Findings> {
+        self.tried.iter().map(|(findings, _)| findings).find(|findings| findings.probe.load == load)
+    }
+
+    fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {
+        match self.findings(load) {
+            Some(findings) => Ok(findings.probe.saturated),
+            None => self.try_load(load, self.length),
+        }
+    }
+
+    /// Whether runs of a length are saturated. They take the place of any others at that load.
+    fn try_load(&mut self, load: f64, length: Length) -> Result<bool, Failure> {
+        let resources = self.study.resources_of(&self.stream.at(load, length)?);
+        let (findings, point) = self.stream.probe((load, length), &self.study.plan, resources)?;
+        self.study.say(&json!({ "type": "probe", "probe": findings.probe }), &describe(&findings.probe));
+        let saturated = findings.probe.saturated;
+        self.tried.retain(|(other, _)| other.probe.load != load);
+        self.tried.push((findings, point));
+        Ok(saturated)
+    }
+
+    fn conclude(mut self, low: f64, high: f64) -> Result<(), Failure> {
+        self.tried.sort_by(|(one, _), (other, _)| one.probe.load.total_cmp(&other.probe.load));
+        let (load, curve) =
+            (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(it, _)| &it.probe)));
+        let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
+        let mut notes = self.stream.conditions.notes(self.findings(low).map_or(&[], |it| &it.past_jobs));
+        notes.extend(bounds.flat_map(|probe| probe.notes.clone()).chain(self.doubt.map(str::to_owned)));
+        let answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
+        self.study
+            .plan
+            .points
+            .extend(self.tried.into_iter().filter(|(it, _)| !it.probe.saturated).map(|(_, point)| point));
+        self.study.conclude(answer, &finding(load, low, high))
+    }
+}
+
+fn describe(probe: &Probe) -> String {
+    let microseconds = |statistic: &str| probe.message_latency_ps[statistic].as_f64().unwrap_or(0.0) / 1e6;
+    let finding = match probe.stopped_at_ps {
+        Some(stop) => format!(
+            "saturated  {:.0}% carried, cut short at {:.1} µs",
+            100.0 * probe.carried_share,
+            stop as f64 / 1e6
+        ),
+        None if probe.saturated => {
+            "saturated  a link or a flow is overloaded, messages failed, or the network deadlocked".into()
+        }
+        None if probe.message_latency_ps["mean"].is_null() => "carried    no latency was measured".into(),
+        None => {
+            format!("carried    latency {:.3} µs, p99 {:.3} µs", microseconds("mean"), microseconds("p99"))
+        }
+    };
+    format!("load {:<8}{finding}", probe.load)
+}
