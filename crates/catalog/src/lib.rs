@@ -10,7 +10,7 @@ mod totals;
 pub use epoch::EpochId;
 pub use host_id::HostId;
 pub use owners::{Owners, at_places, count_lps};
-pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
+pub use rows::{PieceId, PieceLocation, PieceRange, find_rows, locate_rows};
 use serde::{Deserialize, Serialize};
 pub use totals::{Digest, Totals};
 use warpsim_model::Time;
@@ -143,25 +143,39 @@ pub struct Inventory {
     pub has_joined: bool,
 }
 
-/// Which checkpoints are still wanted.
+/// Which checkpoints an epoch still wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// All from this time on.
+    /// Which epoch.
+    pub epoch: EpochId,
+    /// It wants all from this time on.
     pub from: Time,
-    /// And the last two that were recorded.
+    /// But not other epochs' that are later than this. Nobody has recorded those, so they were cut short.
+    pub latest_record: Time,
+    /// It also wants the last two that were recorded.
     pub last_two: [Option<CheckpointId>; 2],
-    /// And the last that the epoch of those has committed. Until it has, any other epoch's may be the run's last commit.
+    /// And the last that it has committed.
     pub committed: Option<CheckpointId>,
+    /// Until it has committed one, any other epoch's up to this time may be the run's last commit.
+    pub may_be_committed: Time,
 }
 
 impl Retention {
+    /// The same for a shared store, in which other hosts may have recorded later checkpoints meanwhile.
+    pub fn in_shared_store(self) -> Self {
+        Self { latest_record: Time::MAX, ..self }
+    }
+
     /// Whether the checkpoint's files must stay.
     pub fn keeps(&self, checkpoint: CheckpointId) -> bool {
+        let (time, is_own) = (checkpoint.time, checkpoint.epoch == self.epoch);
         let may_be_last_commit = match self.committed {
             Some(committed) => checkpoint == committed,
-            None => self.last_two[1].is_none_or(|last| last.epoch != checkpoint.epoch),
+            None => !is_own && time <= self.may_be_committed,
         };
-        checkpoint.time >= self.from || self.last_two.contains(&Some(checkpoint)) || may_be_last_commit
+        time >= self.from && (is_own || time <= self.latest_record)
+            || self.last_two.contains(&Some(checkpoint))
+            || may_be_last_commit
     }
 }
 

@@ -87,6 +87,11 @@ pub fn locate_rows(
     wanted: &[PieceRange],
     inventories: &[(Option<HostId>, &[PieceRange])],
 ) -> Option<Vec<PieceLocation>> {
+    Some(find_rows(wanted, inventories)).filter(|all| all.iter().all(|at| at.is_in_store || !at.holders.is_empty()))
+}
+
+/// Likewise, but pieces that are nowhere are listed too.
+pub fn find_rows(wanted: &[PieceRange], inventories: &[(Option<HostId>, &[PieceRange])]) -> Vec<PieceLocation> {
     let (mut locations, mut logs) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for &(owner, ranges) in inventories {
         ranges.iter().for_each(|held| logs.entry((held.epoch, held.rank)).or_default().push((owner, held)));
@@ -101,9 +106,6 @@ pub fn locate_rows(
             let owners = held.iter().filter(|(_, held)| (held.first..held.end).contains(&first));
             let is_in_store = owners.clone().any(|(owner, _)| owner.is_none());
             let holders = Vec::from_iter(owners.filter_map(|&(owner, _)| owner));
-            if holders.is_empty() && !is_in_store {
-                return None;
-            }
             locations.push(PieceLocation {
                 pieces: PieceRange { first, end, ..*range },
                 holders,
@@ -111,7 +113,7 @@ pub fn locate_rows(
             });
         }
     }
-    Some(locations)
+    locations
 }
 
 #[cfg(test)]

@@ -1,11 +1,11 @@
 //! This host's work in one epoch. It is one task, and dropping it ends the workers and the links.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
 use warpsim_engine::worker::{Checkpoint, Optimism};
@@ -16,14 +16,14 @@ use warpsim_runtime::{
     FrameInbox, OnMachine, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
     explain_limit,
 };
-use warpsim_store::{DataFile, FileId};
+use warpsim_store::DataFile;
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::Status;
 use crate::context::{Context, Event, offload};
 use crate::publishing::results;
 use crate::storage::rows::{self, Entry};
-use crate::storage::{hangs, replication, scrub, spare_pieces};
+use crate::storage::{hangs, replication, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -267,17 +267,8 @@ impl Work {
             };
             let store_rows =
                 rows::write_log(&context, &plan, PieceRange::empty(plan.epoch, rank), entries, pass_on);
-            let (has_spares, spares) = oneshot::channel();
-            let renew_spares = async {
-                spare_pieces::renew(&context, &plan, rank as usize).await.map(|()| _ = has_spares.send(()))
-            };
-            let store = async {
-                repair_rows(&context, &plan).await?;
-                // Many rows must not keep a run from committing, so the rest are copied behind it.
-                _ = tokio::time::timeout(timeouts::SCRUB_HEAD_START, spares).await;
-                store_checkpoints(&context, &plan, owners, to_store).await
-            };
-            tokio::try_join!(store_rows, renew_spares, store, send_result).map(drop)
+            let store = store_checkpoints(&context, &plan, owners, to_store);
+            tokio::try_join!(store_rows, store, send_result).map(drop)
         });
         log
     }
@@ -360,32 +351,16 @@ async fn await_kept_checkpoints(context: &Context, plan: &Plan, last_cut: Time) 
     }
 }
 
-/// Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
-async fn repair_rows(context: &Context, plan: &Plan) -> Result<(), Failure> {
-    for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
-        replication::repair(context, plan, rows.pieces.ids().map(FileId::Piece), &rows.holders).await?;
-    }
-    Ok(())
-}
-
-/// Stores each checkpoint in turn, behind the run. First it makes up for lost copies of the origin, unless a
-/// checkpoint is about to take its place.
+/// Stores each checkpoint in turn, behind the run.
 async fn store_checkpoints(
     context: &Context,
     plan: &Plan,
     owners: Owners,
     mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange, Storing)>,
 ) -> Result<(), Failure> {
-    copy_kept_checkpoints(context, plan).await;
-    let mut next = tokio::time::timeout(timeouts::REPAIR, checkpoints.recv()).await.ok().flatten();
-    for (id, holders) in plan.origin.iter().flat_map(|origin| &origin.files) {
-        if next.is_none() && context.shared.is_none() {
-            _ = replication::repair(context, plan, [FileId::Checkpoint(*id)].into_iter(), holders).await;
-        }
-    }
     let (mut latest, stop) = (plan.start(), plan.stop(context.config.until));
     while let Some((Checkpoint { time, shards }, pause, rows, _storing)) =
-        if next.is_some() { next.take() } else { checkpoints.recv().await }
+        checkpoints.recv().await
     {
         // A checkpoint that gains nothing is dropped, unless the run is to stop at it.
         if std::mem::replace(&mut latest, time) >= time && stop != Some(time) {
@@ -409,35 +384,6 @@ async fn store_checkpoints(
         context.tell(Input::Stored(checkpoint, Stored { totals, rows, cost: pause + packing }));
     }
     Ok(())
-}
-
-/// Hosts that are leaving are let go at the epoch's first checkpoint. The run can do without their old ones, so no failure ends it.
-async fn copy_kept_checkpoints(context: &Context, plan: &Plan) {
-    let mut copied = BTreeSet::from_iter(
-        plan.handed_over
-            .first()
-            .into_iter()
-            .flat_map(|_| plan.inherited_rows())
-            .flat_map(|rows| rows.pieces.ids()),
-    );
-    for kept in plan.handed_over.iter().filter(|_| context.shared.is_none()) {
-        let mut groups =
-            Vec::from_iter(kept.files.iter().map(|(id, holders)| (vec![FileId::Checkpoint(*id)], holders)));
-        for rows in &kept.rows {
-            groups.push((
-                rows.pieces.ids().filter(|&id| copied.insert(id)).map(FileId::Piece).collect(),
-                &rows.holders,
-            ));
-        }
-        for (ids, holders) in groups {
-            if replication::repair(context, plan, ids.into_iter(), holders).await.is_err() {
-                context.notice(format!(
-                    "a file of the checkpoint at {} could not be handed over",
-                    kept.commit.time()
-                ));
-            }
-        }
-    }
 }
 
 fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure {

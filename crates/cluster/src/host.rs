@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
+use warpsim_catalog::CheckpointId;
 use warpsim_engine::Scaling;
 use warpsim_model::Time;
 use warpsim_recovery::{Action, Announcement, Ending, Input, Node, RosterVersion, timeouts};
@@ -19,6 +20,7 @@ use crate::net::peers::{Listener, Peers};
 use crate::publishing::distribution;
 use crate::publishing::results::Collector;
 use crate::roster::{lines_of, roster_of};
+use crate::storage::copier::Copier;
 use crate::storage::shared_store::{check_settings, open_store};
 use crate::storage::{disk_probe, disk_queue, scrub};
 use crate::{
@@ -99,6 +101,9 @@ struct Supervisor {
     /// Actions on the disk, each with whether it is for the shared store too.
     disk_queue: UnboundedSender<(Action, bool)>,
     epoch: Option<EpochTask>,
+    copier: Copier,
+    /// The last checkpoint that all members of its epoch have recorded.
+    last_recorded: Option<CheckpointId>,
     /// What the scenario's rounds are expected to hold, until work has begun.
     scaling: Option<Scaling>,
     /// The last that the node was told of.
@@ -144,11 +149,11 @@ impl Host {
         let meter = context.spawn(processor_time::report(context.clone()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
-        let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
+        let Supervisor { epoch, copier, disk_queue, peers, .. } = supervisor;
         probe.abort();
         scrubber.abort();
         meter.abort();
-        drop((epoch, disk_queue));
+        drop((epoch, copier, disk_queue));
         peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
         drop(inside);
@@ -227,6 +232,8 @@ impl Host {
             context,
             disk_queue,
             epoch: None,
+            copier: Copier::default(),
+            last_recorded: None,
             round_trip: None,
             collector: Collector::default(),
         })
@@ -367,7 +374,11 @@ impl Supervisor {
             | Action::Record(_)
             | Action::Prune(_)
             | Action::Remember(_) => {
-                self.collector.checkpoints += u64::from(matches!(action, Action::Prune(_)));
+                if let Action::Prune(retention) = action
+                    && let Some(last) = retention.last_two[1]
+                {
+                    self.collector.checkpoints += u64::from(self.last_recorded.replace(last) != Some(last));
+                }
                 if let Action::Remember(note) = action {
                     self.show(Status::Remember(note));
                 }
@@ -379,6 +390,11 @@ impl Supervisor {
                 _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
+            }
+            Action::Copy(batch) => {
+                if let Some(epoch) = &self.epoch {
+                    self.copier.begin(&self.context, epoch.plan.clone(), batch);
+                }
             }
             Action::Stop => {
                 self.epoch = None;

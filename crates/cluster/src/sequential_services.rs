@@ -99,7 +99,7 @@ impl SequentialServices {
         persist(copy).await
     }
 
-    /// Gives the store such a checkpoint from the `disk`. Any later run in that folder may prune it.
+    /// Gives the store such a checkpoint from the `disk`.
     pub async fn upload(
         &self,
         disk: &Store,

@@ -9,7 +9,7 @@ use warpsim_model::Time;
 use warpsim_partition::Load;
 
 use crate::{
-    Announcement, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Roster,
+    Announcement, Batch, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Purpose, Roster,
     RunState, Stored,
 };
 
@@ -60,6 +60,8 @@ pub enum Input {
     Stored(CheckpointId, Stored),
     /// Answers [`Action::Record`]: the record is synced.
     Recorded(CheckpointId),
+    /// Answers the [`Action::Copy`] of this number. All is synced but the transfers in these places, which have failed.
+    BatchDone(EpochId, Purpose, u64, Vec<usize>),
     /// The epoch can't go on here.
     Failed(EpochId, Failure),
     /// Answers [`Action::Propose`] with what etcd holds now, or with why it did not answer.
@@ -90,7 +92,7 @@ pub enum Action {
     ListStore(EpochId, Option<FormerNames>),
     /// Sync this mark to the shared store, then list the marks there, and remove the earlier ones.
     MarkStore(Mark),
-    /// Load the plan's origin, make up its lost copies, and start the workers, if this host has any.
+    /// Load the plan's origin, and start the workers, if this host has any.
     /// Give up on a peer after this much silence.
     Start(Arc<Plan>, Duration),
     /// End the workers and their links.
@@ -99,7 +101,10 @@ pub enum Action {
     Checkpoint,
     /// Sync this record to the disk. The plan's leader also syncs it to the shared store.
     Record(Commit),
-    /// Remove the checkpoints that are no longer wanted. The plan's leader does so in the shared store too.
+    /// Make these copies, beside all else. They go on though the epoch ends.
+    Copy(Batch),
+    /// Remove the checkpoints that are no longer wanted. The plan's leader does so in the shared store too, as far as its
+    /// [token](Plan::token) covers them.
     Prune(Retention),
     /// Apply the proposal in the site's etcd, within the timeout. The number names the request.
     Propose(u64, Proposal, Duration),

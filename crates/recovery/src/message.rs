@@ -11,13 +11,14 @@ use warpsim_model::Time;
 use warpsim_partition::Load;
 
 use crate::authority::{Knowledge, Latest};
+use crate::keeper::Progress;
 use crate::lease::LeaseTimes;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::lapses::Interruptions;
-use crate::{Ending, Failure, HostId, Location, Pids, Roster, RosterVersion};
+use crate::{Batch, Ending, Failure, HostId, Location, Pids, Purpose, Roster, RosterVersion, Token};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +87,8 @@ pub(crate) struct Heartbeat {
     pub processes: Option<Arc<Vec<(HostId, Pids)>>>,
     pub to_record: Option<CommitDelta>,
     pub evictions: Option<Evictions>,
-    /// What the epoch's last recorded checkpoint has made obsolete.
+    /// What the [keeper](crate::keeper) wants the receiver to copy, and to keep.
+    pub batches: Vec<Batch>,
     pub retention: Option<Retention>,
 }
 
@@ -123,6 +125,8 @@ pub(crate) struct Orders {
     pub latest: Option<Latest>,
     /// Whether it is, and the leader has its own leases.
     pub may_print: bool,
+    /// Whether its hosts are enough to commit.
+    pub is_durable: bool,
     /// How often in a row the leader has had a line to print and no lease. Followers answer at once, with a longer one each time.
     pub lease_requests: u32,
     pub to_record: Option<CheckpointId>,
@@ -188,8 +192,6 @@ pub(crate) struct Status {
     pub commit_age: Option<Duration>,
     /// Whether its [login](crate::login) is steady.
     pub has_steady_login: bool,
-    /// Whether its disk may have files of checkpoints that are kept.
-    pub has_kept_files: bool,
     /// The greatest number of any term that it has heard of.
     pub term: u64,
     /// Its [`Config::machine_id`](crate::Config::machine_id).
@@ -238,6 +240,8 @@ pub(crate) struct Report {
     pub stolen: u32,
     /// What it knows from its last epoch, if it has had one since it started.
     pub history: Option<History>,
+    /// That epoch, with its token.
+    pub token: Option<(EpochId, Token)>,
 }
 
 /// How far a member has come in its epoch.
@@ -257,6 +261,8 @@ pub(crate) struct Work {
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,
+    /// The last of the keeper's batches for each purpose.
+    pub batches: BTreeMap<Purpose, Progress>,
     pub failure: Option<Failure>,
     /// Every peer that it can't reach, or whose files it can't see.
     pub failed_peers: BTreeSet<HostId>,

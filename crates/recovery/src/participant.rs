@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
 use warpsim_model::Time;
 
 use crate::authority::Voter;
 use crate::failure_rate::FailureRate;
+use crate::keeper::Holder;
 use crate::leader::slowdown::Reading;
 use crate::login::Login;
 use crate::message::{
@@ -32,7 +33,7 @@ pub(crate) struct Participant {
     report: Encoded,
     listed_records: Vec<CheckpointId>,
     next_plan: Assembly<Arc<Plan>>,
-    has_kept_files: bool,
+    holder: Holder,
     measurements: Measurements,
     pub voter: Voter,
     pub login: Login,
@@ -54,10 +55,10 @@ pub(crate) struct Participant {
     floor: Time,
     /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
     pub storing: Option<(CheckpointId, Duration)>,
-    /// The last record that was ordered in this epoch, when that was, and the last retention.
+    /// The last record that was ordered in this epoch, when that was, and the last that all members have.
     recording: Option<CheckpointId>,
     recording_since: Duration,
-    retention: Option<Retention>,
+    recorded_by_all: Option<CheckpointId>,
     resumption: Resumption,
     announced: Option<Time>,
     /// Whether the last heartbeat is fresh enough to print a line on.
@@ -104,7 +105,7 @@ impl Participant {
         Self {
             voter: Voter::new(config),
             floor: config.floor,
-            has_kept_files: config.keeps_checkpoints,
+            holder: Holder::new(config),
             ..Self::default()
         }
     }
@@ -134,7 +135,6 @@ impl Participant {
             take_over_age: config.takes_over.then_some(clock),
             commit_age: self.commit_heard_at.map(|at| clock - at),
             has_steady_login: self.login.is_steady(now),
-            has_kept_files: self.has_kept_files && !config.shared_store,
             machine_id: config.machine_id,
             disk_silence: self.disk_silence.max((now - task_since) / patience),
             evictions: self.evictions_digest,
@@ -302,23 +302,15 @@ impl Participant {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         out.lease.note_plan(plan);
         // A disk that was lost or away catches up on the records that the others have.
-        let mut known = Vec::from_iter(
-            plan.handed_over
-                .iter()
-                .rev()
-                .chain(&plan.origin)
-                .map(|origin| &origin.commit)
-                .chain(&plan.latest),
-        );
+        let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
         known.dedup_by_key(|commit| commit.checkpoint);
         known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
-        self.has_kept_files |= !plan.handed_over.is_empty();
         self.activity = Activity::Working(plan.epoch, Work::default());
         self.failure_rate
             .note_epoch(now, self.plan.as_ref().is_some_and(|last| last.recoveries < plan.recoveries));
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(plan.floor));
-        (self.recording, self.retention, self.resumption, self.blocked_since) = Default::default();
+        (self.recording, self.recorded_by_all, self.resumption, self.blocked_since) = Default::default();
     }
 
     fn follow_epoch(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
@@ -335,15 +327,17 @@ impl Participant {
             }
             out.act(Action::Record(plan.record_of(commit)));
         }
-        if let Some(retention) = heartbeat.retention
-            && self.retention.replace(retention) != self.retention
+        if let Some(checkpoint) = heartbeat.retention.and_then(|retention| retention.last_two[1])
+            && self.recorded_by_all.replace(checkpoint) != self.recorded_by_all
         {
             self.recent_view_changes = 0;
-            // A launcher that is far away may yet stop the run at an earlier checkpoint, and ask for its files.
-            if self.stopping_since.is_none_or(|since| now - since >= timeouts::LINGER) {
-                out.act(Action::Prune(retention));
-            }
         }
+        if orders.latest.is_some() && orders.is_durable {
+            self.holder.note_may_commit(self.floor);
+        }
+        // A launcher that is far away may yet stop the run at an earlier checkpoint, and ask for its files.
+        let may_prune = self.stopping_since.is_none_or(|since| now - since >= timeouts::LINGER);
+        self.holder.obey(heartbeat, work, may_prune, out);
         let counts = heartbeat.participation == Participation::Counted;
         if let Some(latest) = orders.latest.filter(|_| counts) {
             self.voter.knowledge.caught_up.insert(latest.run);
@@ -364,7 +358,7 @@ impl Participant {
         } else if work.has_processes && orders.may_print {
             let is_due = self.resumption == Resumption::Untold
                 || self.announced < orders.to_announce.as_ref().map(CommitDelta::time)
-                || matches!(self.resumption, Resumption::Recomputing(lost) if self.retention.is_some_and(|it| it.from >= lost));
+                || matches!(self.resumption, Resumption::Recomputing(lost) if self.recorded_by_all.is_some_and(|it| it.time >= lost));
             // Among many hosts, the regular heartbeats are too far apart to carry a lease.
             if is_due && !self.has_lease && now >= self.next_lease_request {
                 (work.lease_requests, self.next_lease_request) =
@@ -402,7 +396,7 @@ impl Participant {
             }
         }
         if let Resumption::Recomputing(lost) = self.resumption
-            && (commit.is_some() || self.retention.is_some_and(|retention| retention.from >= lost))
+            && (commit.is_some() || self.recorded_by_all.is_some_and(|it| it.time >= lost))
         {
             self.resumption = Resumption::Told;
             self.print(Announcement::Resumed(lost), config, out);
@@ -510,12 +504,12 @@ impl Participant {
                 }
                 inventory.recorded = inventory.recorded.max(self.floor);
                 self.floor = inventory.recorded;
-                self.has_kept_files |= !inventory.kept.is_empty();
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
                     let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());
                     self.listed_records = whole.map(|commit| commit.checkpoint).collect();
-                    let report = Report { inventory, workers, stolen: config.stolen, history };
+                    let token = self.plan.as_ref().map(|plan| (plan.epoch, plan.token.clone()));
+                    let report = Report { inventory, workers, stolen: config.stolen, history, token };
                     (self.report, self.next_plan) =
                         (Encoded::new(out.unique(), &report), Assembly::default());
                     let nothing = Receipt::default();
@@ -546,6 +540,11 @@ impl Participant {
                     self.measurements.copy_times.extend(since.map(|(_, since)| (to, now - since)));
                 }
                 Input::Stored(id, stored) if id.epoch == epoch => _ = work.stored.insert(id.time, stored),
+                Input::BatchDone(of, purpose, number, failed) if of == epoch => {
+                    if let Some(batch) = work.batches.get_mut(&purpose).filter(|it| it.number == number) {
+                        batch.failed = Some(failed);
+                    }
+                }
                 Input::Recorded(id) if id.epoch == epoch => {
                     (work.recorded, self.recorded_at) = (Some(id), now);
                     if self.plan.as_ref().is_some_and(|plan| plan.stop(config.until) == Some(id.time)) {

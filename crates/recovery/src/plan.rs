@@ -12,7 +12,7 @@ use warpsim_catalog::{
 use warpsim_model::{Segment, Time};
 use warpsim_partition::Partition;
 
-use crate::{Config, HostId, Location, RosterVersion};
+use crate::{Config, HostId, Location, RosterVersion, Token};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -34,8 +34,8 @@ pub struct Plan {
     pub guests: BTreeMap<HostId, String>,
     /// The checkpoint to load. With none, work begins at zero.
     pub origin: Option<Origin>,
-    /// The earlier ones that are kept for good, and would lack copies without the hosts that are leaving.
-    pub handed_over: Vec<Origin>,
+    /// What it may prune in a shared store.
+    pub token: Token,
     /// The latest commit whose record can be read.
     pub latest: Option<Commit>,
     /// The time and the totals of the latest commit that a record or etcd tells of.
@@ -55,7 +55,7 @@ pub struct Plan {
 }
 
 /// One host's part in a [`Plan`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     /// Which host.
     pub host: HostId,
@@ -96,8 +96,8 @@ pub(crate) struct History {
 }
 
 impl Origin {
-    /// The recorded checkpoints of which every file is somewhere, the latest first. The shared store has no host.
-    pub(crate) fn all_whole(inventories: &[(Option<HostId>, &Inventory)]) -> impl Iterator<Item = Self> {
+    /// The latest recorded checkpoint of which every file is somewhere. The shared store has no host.
+    pub(crate) fn latest_whole(inventories: &[(Option<HostId>, &Inventory)]) -> Option<Self> {
         let mut holders: BTreeMap<_, BTreeMap<CheckpointFileId, Vec<HostId>>> = BTreeMap::new();
         let mut commits = BTreeMap::new();
         for (host, inventory) in inventories {
@@ -108,7 +108,7 @@ impl Origin {
             }
         }
         let pieces = Vec::from_iter(inventories.iter().map(|(host, inventory)| (*host, &inventory.rows[..])));
-        commits.into_values().rev().filter_map(move |commit| {
+        commits.into_values().rev().find_map(|commit| {
             let files = Vec::from_iter(holders.remove(&commit.checkpoint)?);
             let count = files.len() as u32;
             let is_whole = (0..).zip(&files).all(|(rank, (file, _))| file.rank == rank && file.of == count);
@@ -242,7 +242,7 @@ impl Plan {
             return Some("it is ill-formed".into());
         }
         let replicas = self.members.iter().flat_map(|member| &member.replicas);
-        let checkpoints = self.origin.iter().chain(&self.handed_over);
+        let checkpoints = self.origin.iter();
         let file_holders = checkpoints.clone().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
         let row_holders = checkpoints.flat_map(|origin| &origin.rows).flat_map(|rows| &rows.holders);
         let mut named = members.chain(replicas.chain(file_holders).chain(row_holders).copied());
@@ -268,7 +268,7 @@ mod tests {
             replicas: Vec::new(),
             is_needed: true,
         };
-        let (epoch, roster, guests, origin, handed_over, latest, latest_totals) = Default::default();
+        let (epoch, roster, guests, origin, token, latest, latest_totals) = Default::default();
         let (floor, conservative_until, recoveries, moves, evicted) = Default::default();
         let mut plan = Plan {
             leader: HostId(0),
@@ -278,7 +278,7 @@ mod tests {
             roster,
             guests,
             origin,
-            handed_over,
+            token,
             latest,
             latest_totals,
             floor,

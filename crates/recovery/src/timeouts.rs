@@ -106,14 +106,16 @@ pub(crate) const ADMISSION_UNDER_CHURN: Duration = millis(8_000);
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.
 pub const FIRST_CHECKPOINT: Duration = millis(1_000);
+/// Likewise if its cost is known, and the last epoch has had one.
+pub const FIRST_CHECKPOINT_INFORMED: Duration = millis(2_000);
 /// How long a lone host works before a checkpoint whose cost is not yet known.
 pub const FIRST_CHECKPOINT_ALONE: Duration = millis(5_000);
 /// How long a checkpoint that has been asked for, and is not yet recorded, keeps the next from being asked for.
 pub const CHECKPOINT_REQUEST: Duration = millis(10_000);
 /// How long a run that is stopping takes no further checkpoint: after the line of the one that it has taken for that, and at most.
 pub const STOP_AT_CHECKPOINT: [Duration; 2] = [millis(500), millis(8_000)];
-/// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
-pub const REPAIR: Duration = millis(2_000);
+/// The least and the most time before the keeper orders a copy again that has failed.
+pub(crate) const COPY_RETRY: [Duration; 2] = [millis(500), millis(30_000)];
 /// How long the commit at `--until` may wait for hosts or for the authority: in one epoch, and in all.
 pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
 /// How long a host is first left out for being slow, and how long an offence is remembered.

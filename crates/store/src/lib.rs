@@ -19,7 +19,6 @@
 #[cfg(feature = "s3")]
 mod bucket;
 mod checksum;
-mod device;
 mod error;
 mod file;
 mod folder;
@@ -35,7 +34,6 @@ mod shared;
 mod store;
 
 pub use checksum::Damaged;
-pub use device::disks_under;
 pub use error::{DISK_IS_FULL, Error};
 pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};

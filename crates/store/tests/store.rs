@@ -63,6 +63,25 @@ fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
     assert_eq!([0..10, 10..20, 20..30].map(|lps| file.shards::<String>(&[lps]).unwrap().len()), [0, 1, 0]);
 }
 
+fn retention(from: u64, last_two: [Option<CheckpointId>; 2]) -> Retention {
+    let (from, epoch) = (Time(from), id(from).checkpoint.epoch);
+    Retention { epoch, from, latest_record: from, last_two, committed: last_two[1], may_be_committed: from }
+}
+
+#[tokio::test]
+async fn a_vanished_file_of_a_kept_checkpoint_is_missed_however_old_it_is() {
+    let (folder, store) = new_store();
+    for time in 1..=3 {
+        store.put(&file(time)).await.unwrap();
+        store.keep_and_record(&commit(time)).await.unwrap();
+    }
+    let restarted = Store::folder(folder.path()).unwrap();
+    restarted.inventory(drop).await.unwrap();
+    let files = fs::read_dir(folder.path().join("checkpoints")).unwrap();
+    fs::remove_file(files.map(|file| file.unwrap().path()).min().unwrap()).unwrap();
+    assert!(store.has_lost_checkpoint().await.unwrap() && restarted.has_lost_checkpoint().await.unwrap());
+}
+
 #[tokio::test]
 async fn pruning_keeps_the_last_two_checkpoints_and_every_record() {
     let (_folder, store) = new_store();
@@ -71,7 +90,7 @@ async fn pruning_keeps_the_last_two_checkpoints_and_every_record() {
         store.record(&commit(time)).await.unwrap();
     }
     let last_two = [2, 4].map(|time| Some(id(time).checkpoint));
-    store.prune(&Retention { from: Time(4), last_two, committed: last_two[1] }).await.unwrap();
+    store.prune(&retention(4, last_two)).await.unwrap();
     let inventory = store.inventory(|error| panic!("{error}")).await.unwrap();
     assert_eq!(inventory.files, [id(2), id(4)]);
     assert_eq!(inventory.commits, [commit(4), commit(2)]);
@@ -159,7 +178,7 @@ async fn long_records_do_not_pile_up_even_across_restarts_unless_their_checkpoin
         store.put(&file(time)).await.unwrap();
         store.record(&long(time)).await.unwrap();
         let last_two = [time - 1, time].map(|time| Some(id(time).checkpoint));
-        store.prune(&Retention { from: Time(time), last_two, committed: last_two[1] }).await.unwrap();
+        store.prune(&retention(time, last_two)).await.unwrap();
     }
     for time in 2..=18 {
         let record = store.commit(id(time).checkpoint).await.unwrap();

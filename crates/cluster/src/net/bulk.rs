@@ -29,7 +29,7 @@ pub(crate) enum Request {
     Kept,
     /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::publishing::keepers).
     Verdict,
-    /// Send me this commit's record [in parts](crate::storage::record_transfer), since mine is damaged.
+    /// Send me this commit's record [in parts](crate::storage::record_transfer), since I have no sound one.
     GetRecord(CheckpointId),
 }
 

@@ -25,7 +25,7 @@ use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, Store, disks_under, entries_of, is_absent, own};
+use warpsim_store::{Lock, Store, entries_of, is_absent, own};
 
 use crate::run_folder::log_file::{LOG, LogFile};
 use crate::run_folder::removal::{INODE, LOCK};
@@ -33,7 +33,6 @@ use crate::{Completion, Error, FolderLock, Place, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
-const DISK: &str = "disk";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
@@ -297,11 +296,7 @@ impl Folder {
         }
         _ = write_atomically(&self.path, MACHINE, name_of(me).unwrap_or("").as_bytes());
         Store::remove_partial_files(&mine);
-        let store = Store::folder(&mine).map_err(Error::other)?;
-        if let Some(disks) = disks_under(&mine).filter(|_| self.path.join(USES_STORE).exists()) {
-            _ = write_atomically(&mine, DISK, disks.as_bytes());
-        }
-        Ok(store)
+        Store::folder(&mine).map_err(Error::other)
     }
 }
 
@@ -320,18 +315,13 @@ pub(crate) fn is_copy(folder: &Path) -> bool {
 }
 
 /// The epochs that a copy of a host's folder has [claimed](Store::claim) are the original's, which may still be working in
-/// them, and still needs their checkpoints.
+/// them.
 fn forget_claims_if_copied(
     folder: &Path,
     job: &str,
     on_copy: impl Fn(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
     let (inode, store) = (inode_of(folder)?, folder.join(job));
-    if own::read_to_string(&store.join(DISK))
-        .is_ok_and(|noted| disks_under(&store).is_some_and(|it| it != noted))
-    {
-        Store::forget_claims(&store)?;
-    }
     match own::read_to_string(&folder.join(INODE)) {
         Ok(noted) if noted == inode => return Ok(()),
         Ok(_) => {

@@ -27,7 +27,6 @@ pub(crate) async fn serve(
     let (mut is_complete, mut run) = (false, RunId::default());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
-    let mut handing_over = None;
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -82,12 +81,7 @@ pub(crate) async fn serve(
                 if let Some(shared) = shared.as_ref().filter(|_| started.leader == context.me) {
                     keep_origin(context, shared, &started).await.unwrap_or_else(notice);
                 }
-                for kept in &started.handed_over {
-                    context.disk.keep(kept.commit.checkpoint.epoch).await.unwrap_or_else(notice);
-                }
                 let started = plan.insert(started);
-                handing_over =
-                    (handing_over.is_some() || !started.handed_over.is_empty()).then_some(started.epoch);
                 let has_more = started.lost().is_some()
                     && std::mem::take(&mut may_salvage)
                     && idle_folders::salvage(context, started).await;
@@ -95,10 +89,6 @@ pub(crate) async fn serve(
                 has_more.then(|| Input::Failed(started.epoch, Failure::Transient(why.into())))
             }
             (Action::Record(commit), _) => {
-                // What leaving hosts hand over has come by an epoch's first checkpoint.
-                if handing_over.take_if(|epoch| *epoch == commit.checkpoint.epoch).is_some() {
-                    _ = context.disk.renew_kept_holdings().await;
-                }
                 let (written, id) =
                     (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
                 Some(
@@ -106,7 +96,7 @@ pub(crate) async fn serve(
                 )
             }
             (Action::Prune(retention), _) => {
-                let pruned = prune(context, store, &retention).await;
+                let pruned = prune(context, store.zip(plan.as_deref()), &retention).await;
                 if std::mem::replace(&mut could_prune, pruned.is_ok())
                     && let Err(error) = pruned
                 {
@@ -195,15 +185,16 @@ async fn complete_record(context: &Context) -> Result<(), Error> {
 }
 
 /// A run that keeps its checkpoints removes none, and makes sure that the one it began with is kept too.
-async fn prune(context: &Context, shared: Option<&Store>, retention: &Retention) -> Result<(), Error> {
+async fn prune(context: &Context, shared: Option<(&Store, &Plan)>, retention: &Retention) -> Result<(), Error> {
     if context.settings.keeps_checkpoints {
         let Some(previous) = retention.last_two[0] else { return Ok(()) };
-        for store in [&context.disk].into_iter().chain(shared) {
+        for store in [&context.disk].into_iter().chain(shared.map(|(store, _)| store)) {
             store.keep(previous.epoch).await?;
         }
         return Ok(());
     }
     context.disk.prune(retention).await?;
-    let Some(shared) = shared else { return Ok(()) };
-    shared.prune_claimed(retention, &context.disk).await
+    // Until the epoch has recorded a checkpoint, only disks have anything to remove.
+    let Some((shared, plan)) = shared.filter(|_| retention.last_two[1].is_some()) else { return Ok(()) };
+    shared.prune_shared(retention, |checkpoint| plan.token.covers(checkpoint)).await
 }

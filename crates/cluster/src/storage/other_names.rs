@@ -170,7 +170,6 @@ async fn copy(
     // Another user may have put theirs in its place since it was listed.
     let from = &offload(move || from.held()).await?;
     let commit = &persist(context, || from.commit(checkpoint)).await?;
-    context.disk.claim_copy(commit.checkpoint.epoch).await?;
     let copy = async |id| {
         let file = persist(context, || hangs::get(context, from, id)).await?;
         let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));

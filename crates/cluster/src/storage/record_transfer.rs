@@ -1,10 +1,13 @@
-//! Sending a commit's record to a host whose own is damaged. It lists the rows of every epoch, so it goes in parts.
+//! Sending a commit's record to a host that has no sound one. It lists the rows of every epoch, so it goes in parts.
 
 use std::io;
 
-use warpsim_catalog::{Commit, PieceRange};
-use warpsim_recovery::Failure;
+use warpsim_catalog::{CheckpointId, Commit, PieceRange};
+use warpsim_recovery::{Failure, HostId};
 use warpsim_transport::PeerConnection;
+
+use crate::context::Context;
+use crate::net::bulk::{self, Request};
 
 /// These take less than 8 KiB.
 const RANGES_IN_A_PART: usize = 256;
@@ -19,7 +22,14 @@ pub(crate) async fn send(link: &mut PeerConnection, mut record: Result<Commit, F
     Ok(())
 }
 
-pub(crate) async fn receive(link: &mut PeerConnection) -> io::Result<Result<Commit, Failure>> {
+/// Gets a host's record of a checkpoint.
+pub(crate) async fn ask(context: &Context, host: HostId, id: CheckpointId) -> Result<Option<Commit>, Failure> {
+    let mut link = bulk::open(context, host, Request::GetRecord(id)).await?;
+    let commit = receive(&mut link).await.map_err(|_| Failure::Unreachable(host))??;
+    Ok((commit.checkpoint == id).then_some(commit))
+}
+
+async fn receive(link: &mut PeerConnection) -> io::Result<Result<Commit, Failure>> {
     let mut record: Result<Commit, Failure> = link.receive_value().await?;
     while let Ok(commit) = &mut record
         && let part = link.receive_value::<Vec<PieceRange>>().await?
@@ -34,9 +44,8 @@ pub(crate) async fn receive(link: &mut PeerConnection) -> io::Result<Result<Comm
 mod tests {
     use std::time::Duration;
 
-    use warpsim_catalog::{CheckpointId, EpochId};
+    use warpsim_catalog::EpochId;
     use warpsim_model::Time;
-    use warpsim_recovery::HostId;
     use warpsim_transport::{Channel, Credentials, Network, Secret};
 
     use super::*;

@@ -19,8 +19,6 @@ use crate::storage::shared_store::persist;
 pub(crate) const FETCHES: usize = 4;
 /// From how many checkpoint files it gathers shards at once. It needs only a small part of each.
 const LOADS: usize = 16;
-/// How many lost copies it makes at once. Each spends most of its time waiting for a sync.
-const REPAIRS: usize = 8;
 
 const LOST_PIECES: &str = "stored rows have vanished from its disk";
 
@@ -69,7 +67,7 @@ pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failur
     Ok(())
 }
 
-/// Returns once a piece, or a file of the last checkpoint, has vanished from this host's disk. The next checkpoint may be
+/// Returns once a piece, or a file of the last checkpoint or of a kept one, has vanished from this host's disk. The next checkpoint may be
 /// far off, and a spare may never be sent one.
 pub(crate) async fn await_lost_files(context: &Context) -> Failure {
     loop {
@@ -80,7 +78,7 @@ pub(crate) async fn await_lost_files(context: &Context) -> Failure {
         }
         let look = hangs::limit(context, "list its files", 0, context.disk.has_lost_checkpoint());
         if let Ok(Ok(true)) = look.await {
-            return Failure::Transient("a file of the last checkpoint has vanished from its disk".into());
+            return Failure::Transient("a file of a checkpoint has vanished from its disk".into());
         }
     }
 }
@@ -229,29 +227,4 @@ pub(crate) async fn load(
         time: origin.commit.time(),
         shards: stream::iter(loads).buffer_unordered(LOADS).try_concat().await?,
     })
-}
-
-/// Replaces the lost copies of files that these hosts hold, if this host is responsible for that. The first holder with
-/// workers is, because only a host with workers reports checkpoints, and so can delay the next one until the copies
-/// exist.
-pub(crate) async fn repair(
-    context: &Context,
-    plan: &Plan,
-    ids: impl Iterator<Item = FileId>,
-    holders: &[HostId],
-) -> Result<(), Failure> {
-    let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
-    if *holders.iter().find(has_workers).unwrap_or(&plan.leader) != context.me {
-        return Ok(());
-    }
-    let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
-    if !new_holders.is_empty() || context.shared.is_some() {
-        let copy = async |id| {
-            replicate(context, &fetch(context, plan, id, holders, None).await?, &new_holders).await
-        };
-        let copies =
-            stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>();
-        context.say_if_slow(describe(context, "files that lack copies", &new_holders), copies).await?;
-    }
-    Ok(())
 }

@@ -220,12 +220,6 @@ async fn ask_for_file(context: &Context, host: HostId, id: FileId) -> Result<Opt
     Ok(offload(move || DataFile::check(id, bytes.into())).await.ok().map(SoundCopy::File))
 }
 
-async fn ask_for_record(
-    context: &Context,
-    host: HostId,
-    id: CheckpointId,
-) -> Result<Option<SoundCopy>, Failure> {
-    let mut link = bulk::open(context, host, Request::GetRecord(id)).await?;
-    let commit = record_transfer::receive(&mut link).await.map_err(|_| Failure::Unreachable(host))??;
-    Ok((commit.checkpoint == id).then_some(SoundCopy::Record(commit)))
+async fn ask_for_record(context: &Context, host: HostId, id: CheckpointId) -> Result<Option<SoundCopy>, Failure> {
+    Ok(record_transfer::ask(context, host, id).await?.map(SoundCopy::Record))
 }

@@ -1,12 +1,11 @@
 //! Every later checkpoint lists a piece, so the loss of one would send a run back to zero. A shared store has only one copy.
-//! Its writer therefore keeps a spare on its own disk, from which the [scrub](super::scrub) or the next epoch replaces it.
+//! Its writer therefore keeps a spare on its own disk, from which the [scrub](super::scrub) or the keeper replaces it.
 //! Once that host is gone, another [makes a new one](renew).
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use warpsim_recovery::{Failure, HostId, Plan, timeouts};
+use warpsim_recovery::{Failure, Plan};
 use warpsim_store::{DataFile, Error, FileId, Store};
 
 use crate::Folder;
@@ -41,41 +40,19 @@ pub(crate) async fn keep(context: &Context, piece: &DataFile) -> Result<(), Fail
     Ok(())
 }
 
-/// Makes this host's share of the spares that the inherited pieces lack. As with any copy, one on a host that the epoch can do
-/// without does not count.
-pub(crate) async fn renew(context: &Context, plan: &Plan, rank: usize) -> Result<(), Failure> {
-    let Some(shared) = &context.shared else { return Ok(()) };
-    let is_needed = |&host: &HostId| plan.member(host).is_some_and(|member| member.is_needed);
-    let ranges = plan.inherited_rows().iter().filter(|rows| !rows.holders.iter().any(is_needed));
-    let pieces = ranges.flat_map(|rows| rows.pieces.ids().map(FileId::Piece));
-    let mut lacking = Vec::from_iter(pieces.skip(rank).step_by(plan.working().count()));
-    loop {
-        let tries = Vec::from_iter(lacking.into_iter().map(|id| try_to_copy(context, (plan, shared), id)));
-        let left: Vec<_> = stream::iter(tries).buffer_unordered(replication::FETCHES).try_collect().await?;
-        lacking = left.into_iter().flatten().collect();
-        if lacking.is_empty() {
-            return Ok(());
-        }
-        tokio::time::sleep(timeouts::REPAIR).await;
-    }
-}
-
-/// Returns the piece if it is to be tried again. The run does not need it yet, so a read that fails is no reason to give it up.
-async fn try_to_copy(
-    context: &Context,
-    (plan, shared): (&Plan, &Store),
-    id: FileId,
-) -> Result<Option<FileId>, Failure> {
-    if context.store_health.lacks_spares.load(Relaxed) {
-        return Ok(None);
-    }
+/// Makes a spare of a piece that the store has. Returns whether that is settled. The run does not need the piece yet, so a read that fails is no
+/// reason to give it up.
+pub(crate) async fn renew(context: &Context, plan: &Plan, id: FileId) -> Result<bool, Failure> {
+    let Some(shared) = context.shared.as_ref().filter(|_| !context.store_health.lacks_spares.load(Relaxed)) else {
+        return Ok(true);
+    };
     let piece = match hangs::get(context, shared, id).await {
         Ok(piece) => piece,
         // That ends the epoch, while a host that is leaving may still have a spare to mend the store with.
         Err(Error::Damaged(_)) => replication::fetch(context, plan, id, &[], None).await?,
-        Err(_) => return Ok(Some(id)),
+        Err(_) => return Ok(false),
     };
-    keep(context, &piece).await.map(|()| None)
+    keep(context, &piece).await.map(|()| true)
 }
 
 /// The bytes of those that earlier starts have left.

@@ -1,5 +1,5 @@
 //! Hosts that are to leave. The epoch ends at its next checkpoint, and in the next one they only serve their files. They are
-//! let go once that has recorded a checkpoint, since all that it lists is then on other disks.
+//! let go once that has recorded a checkpoint, and the [keeper](crate::keeper) has no more use for their files.
 
 use super::{Leader, Phase};
 use crate::context::Context;
@@ -13,12 +13,12 @@ impl Leader {
     }
 
     /// The followers that are to leave, with their incarnations.
-    pub(super) fn leavers(&self) -> impl Iterator<Item = (HostId, u64)> {
+    fn leavers(&self) -> impl Iterator<Item = (HostId, u64)> {
         let leaving = self.followers.iter().filter(|(_, it)| it.status.knowledge.is_leaving);
         leaving.map(|(&host, it)| (host, it.incarnation))
     }
 
-    pub(super) fn see_hosts_off(&mut self, is_review: bool, cx: &mut Context) {
+    pub(super) fn see_hosts_off(&mut self, cx: &mut Context) {
         let leaving = Vec::from_iter(self.leavers());
         let are_all = self.are_all_leaving(cx.config);
         // It is for a launcher to stop its run, or to find it other hosts.
@@ -30,17 +30,18 @@ impl Leader {
             self.recall_leaving_hosts(cx);
         }
         let Phase::Epoch(epoch) = &mut self.phase else { return };
-        // A host without work may have files of kept checkpoints, which only a new epoch looks for.
-        let has_kept_files =
-            |host| self.followers[&host].status.has_kept_files && !epoch.leavers.contains(&host);
-        let (needed, others): (Vec<_>, Vec<_>) =
-            leaving.iter().map(|it| it.0).partition(|&host| epoch.plan.needs(host) || has_kept_files(host));
+        let needed = Vec::from_iter(leaving.iter().map(|it| it.0).filter(|&host| epoch.plan.needs(host)));
         if !needed.is_empty() && !std::mem::replace(&mut epoch.is_handing_over, true) {
             epoch.end_at_next_checkpoint(cx.now);
             if !are_all {
                 cx.out.announce(Announcement::Moving(Move::Leave(needed)));
             }
         }
+    }
+
+    /// Lets those go that the epoch can do without. The keeper must have seen that they are leaving.
+    pub(super) fn let_hosts_go(&self, cx: &mut Context) {
+        let Phase::Epoch(epoch) = &self.phase else { return };
         // Listed hosts that are still to come may make up the copies.
         let has_all_copies = || {
             epoch.is_durable()
@@ -49,8 +50,10 @@ impl Leader {
                     .hosts()
                     .all(|host| epoch.attendance.counts(host) || self.evictions.contains(host))
         };
-        if is_review && !are_all && epoch.recorded.is_some() && !epoch.is_recomputing() && has_all_copies() {
-            others.into_iter().for_each(|host| cx.out.send(host, Body::Finished(Ending::Left(true))));
+        if epoch.recorded.is_some() && !epoch.is_recomputing() && !self.are_all_leaving(cx.config) && has_all_copies() {
+            for (host, _) in self.leavers().filter(|&(host, _)| !epoch.plan.needs(host) && !epoch.keeper.needs(host)) {
+                cx.out.send(host, Body::Finished(Ending::Left(true)));
+            }
         }
     }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement};
 use warpsim_catalog::Totals;
-use warpsim_catalog::{CheckpointId, CommitDelta, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_model::Time;
 
 use crate::authority::Latest;
 use crate::context::Context;
+use crate::keeper::Keeper;
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::leader::slowdown::SlowdownMeter;
@@ -63,7 +64,7 @@ pub(crate) struct Epoch {
     pub recorded: Option<CommitDelta>,
     /// When all members had recorded the last checkpoint, or else when the epoch began.
     pub recorded_at: Duration,
-    pub retention: Option<Retention>,
+    pub keeper: Keeper,
     /// The last commit that the authority has taken.
     pub committed: Option<CommitDelta>,
     /// What the last checkpoint cost the median host's workers, and what checkpoints cost the whole run.
@@ -74,8 +75,6 @@ pub(crate) struct Epoch {
     pub migration: Option<Migration>,
     /// Whether that is for the sake of hosts that are to leave.
     pub is_handing_over: bool,
-    /// The hosts that were leaving when it was planned.
-    pub leavers: Vec<HostId>,
     /// Its first failure, and until when the leader waits to hear of more.
     pub failure: Option<(HostId, Failure, Duration)>,
     pub slow_hosts: SlowHostDetector,
@@ -147,10 +146,10 @@ pub(crate) struct Migration {
 }
 
 impl Epoch {
-    pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
+    pub fn new(now: Duration, plan: Plan, keeper: Keeper, config: &Config) -> Self {
         let attendance = Attendance::of(&plan);
         let quorum = Quorum::of(&plan, attendance.hosts(), config);
-        let (requested, recording, recorded, retention, committed, cost, migration) = Default::default();
+        let (requested, recording, recorded, committed, cost, migration) = Default::default();
         let placement = Placement {
             layout: config.layout.clone(),
             working: plan.workers(),
@@ -179,7 +178,6 @@ impl Epoch {
             balancer: Balancer::new(now, placement, config.size, plan.moves),
             has_advised: false,
             is_handing_over: false,
-            leavers: Vec::new(),
             failure: None,
             encoded_plan: plan.encoded(),
             relayed_until: timeouts::are_many(plan.members.len()).then_some(now + timeouts::RELAY),
@@ -189,7 +187,7 @@ impl Epoch {
             requested,
             recording,
             recorded,
-            retention,
+            keeper,
             committed,
             cost,
             migration,
@@ -301,13 +299,7 @@ impl Epoch {
         if works.iter().any(|(_, work)| work.recorded != Some(commit.checkpoint)) {
             return Ok(false);
         }
-        let origin = self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint);
-        let previous = self.recorded.as_ref().map(|last| last.checkpoint).or(origin);
-        self.retention = Some(Retention {
-            from: commit.time(),
-            last_two: [previous, Some(commit.checkpoint)],
-            committed: self.committed.as_ref().map(|last| last.checkpoint),
-        });
+        self.keeper.note_recorded(commit.checkpoint);
         self.balancer.note_checkpoint(now, self.requested);
         (self.recorded, self.recorded_at) = (Some(commit), now);
         Ok(true)
@@ -317,8 +309,11 @@ impl Epoch {
         self.recorded.as_ref().map(CommitDelta::time)
     }
 
-    /// Orders the next checkpoint to be recorded, if every working member has stored its part.
+    /// Orders the next checkpoint to be recorded, if every working member has stored its part, and the earlier rows have their copies.
     fn begin_recording(&mut self, works: &[(HostId, &Work)], followers: &Followers) -> Result<(), String> {
+        if self.keeper.holds_up_commits() {
+            return Ok(());
+        }
         let working =
             works.iter().filter(|(host, _)| self.plan.member(*host).is_some_and(|it| it.workers > 0));
         let stored = Vec::from_iter(working.map(|(_, work)| &work.stored));
@@ -358,7 +353,8 @@ impl Epoch {
         // A launcher keeps lines in order by itself. But commits must not come faster than their leases from a store or an etcd.
         let is_strict = config.needs_leases() || config.shared_store || self.lacks_etcd_lease;
         let needed = if is_strict { Printed::All } else { Printed::Resumed };
-        self.uncommitted(config).filter(|_| self.printed >= needed && !self.awaits_leases)
+        let commit = self.uncommitted(config).filter(|_| !self.keeper.holds_up_commits());
+        commit.filter(|_| self.printed >= needed && !self.awaits_leases)
     }
 
     pub fn have_all_printed(&self) -> bool {
@@ -396,15 +392,7 @@ impl Epoch {
     }
 
     pub fn note_committed(&mut self, commit: CommitDelta, config: &Config) {
-        // Earlier runs may have stopped at the same time. Their checkpoints go only now that no other epoch
-        // can commit, or two that share a store might each remove the other's.
-        if let Some(retention) =
-            self.retention.as_mut().filter(|kept| Some(kept.from) == self.plan.stop(config.until))
-            && commit.time() == retention.from
-        {
-            retention.from.0 = retention.from.0.saturating_add(1);
-            retention.committed = Some(commit.checkpoint);
-        }
+        self.keeper.note_committed(commit.checkpoint, self.plan.stop(config.until));
         (self.committed, self.printed) = (Some(commit), Printed::Resumed);
     }
 
@@ -448,7 +436,7 @@ impl Epoch {
     fn first_checkpoint(&self, interval: Duration, cx: &Context) -> Duration {
         let is_informed = self.inherited_cost.is_some() && cx.config.checkpoint_every.is_none();
         let longest = match cx.me.recent_view_changes {
-            ..=1 if is_informed => timeouts::REPAIR,
+            ..=1 if is_informed => timeouts::FIRST_CHECKPOINT_INFORMED,
             view_changes => timeouts::FIRST_CHECKPOINT / view_changes.clamp(1, 4),
         };
         cx.me.recorded_at.saturating_add(interval).max(self.began + interval.min(longest))

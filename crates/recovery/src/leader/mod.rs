@@ -22,6 +22,7 @@ use warpsim_partition::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;
+use crate::keeper::Keeper;
 use crate::leader::epoch::{Epoch, Quorum};
 use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
@@ -48,7 +49,7 @@ pub(crate) struct Leader {
     authority: Session,
     /// That of its last epoch which could print lines.
     term: Option<Term>,
-    /// The followers that have asked for a lease since the last heartbeat.
+    /// The followers that have asked for a lease since the last heartbeat, or have new copies to make.
     pub lease_requests: BTreeSet<HostId>,
     /// Those that it has been waiting for, and that are to be [probed](crate::silence).
     pub overdue: Vec<HostId>,
@@ -203,7 +204,7 @@ impl Leader {
                 cx.now + timeouts::QUICK_HEARTBEAT.min(timeouts::heartbeat(cx.config.size) / 2);
             self.review(cx);
         }
-        self.see_hosts_off(is_review, cx);
+        self.see_hosts_off(cx);
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
         if cx.config.shared_store
             && view.store.is_some()
@@ -217,7 +218,9 @@ impl Leader {
                 view.advance(&self.followers, &self.evictions, &self.authority, cx).map_err(Ending::Failed)?
             && view.check_until(&self.followers, &self.authority, cx).map_err(Ending::Refused)?
         {
-            self.start_epoch(plan, cx);
+            let mut keeper = Keeper::new(cx.now, &plan, &view.store.take().unwrap_or_default(), cx.config);
+            keeper.read_listings(&self.followers, &self.evictions);
+            self.start_epoch(plan, keeper, cx);
         }
         Ok(())
     }
@@ -308,7 +311,7 @@ impl Leader {
         Sharing::among(most, cx.out.lease.round_trip).expecting(outlook).into()
     }
 
-    fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
+    fn start_epoch(&mut self, mut plan: Plan, keeper: Keeper, cx: &mut Context) {
         // If commits need the hosts that were too slow, or they may have a lost checkpoint, or they are many, they are
         // admitted as soon as they have listed their disks.
         let can_spare =
@@ -342,9 +345,8 @@ impl Leader {
         plan.conservative_until = self.policy.conservative_until(plan.start());
         let members = cx.config.votes(plan.members.iter().map(|it| it.host));
         let outsiders = cx.out.lease.left_to_outsiders(&plan);
-        let mut epoch = Epoch::new(cx.now, plan, cx.config);
+        let mut epoch = Epoch::new(cx.now, plan, keeper, cx.config);
         epoch.inherited_cost = self.checkpoint_cost;
-        epoch.leavers = self.leavers().map(|(host, _)| host).collect();
         if cx.config.needs_leases() {
             epoch.await_leases(cx.now + outsiders);
         }

@@ -42,6 +42,7 @@ impl Leader {
                 may_print: epoch.standing.latest().is_some()
                     && !epoch.lacks_etcd_lease
                     && !epoch.lacks_store_lease,
+                is_durable: epoch.is_durable(),
                 lease_requests: epoch.lease_requests.0,
                 to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),
                 to_announce: epoch
@@ -70,17 +71,20 @@ impl Leader {
             report,
             plan: None,
             processes: None,
+            batches: Vec::new(),
             retention: None,
         };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             (heartbeat.retention, heartbeat.participation) =
-                (epoch.retention, epoch.attendance.participation(to));
+                (Some(epoch.keeper.retention()), epoch.attendance.participation(to));
             let is_relayed = heartbeat.orders.is_relayed && epoch.plan.has_relay_for(to);
             match &follower.status.activity {
                 Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
-                    heartbeat.plan = (!is_relayed).then(|| epoch.part_after(*receipt))
+                    // The keeper is to have the listing of a spare that comes late.
+                    heartbeat.plan = (!is_relayed && follower.report.value().is_some()).then(|| epoch.part_after(*receipt))
                 }
                 Activity::Working(_, work) => {
+                    heartbeat.batches = epoch.keeper.batches_for(to, work);
                     heartbeat.processes =
                         epoch.processes.clone().filter(|_| !work.has_processes && !is_relayed);
                     heartbeat.to_record =

@@ -5,6 +5,7 @@ use warpsim_catalog::CommitDelta;
 use super::{Leader, Phase};
 use crate::authority::Step;
 use crate::context::Context;
+use crate::keeper::RowsAreGone;
 use crate::leader::epoch::Migration;
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::suspects::Suspects;
@@ -21,7 +22,18 @@ impl Leader {
         if let Some(limit) = self.untold_limit.take_if(|_| epoch.has_spares()) {
             epoch.explain_spares(limit, cx);
         }
-        match epoch.check_attendance(&self.followers, cx).map(|()| epoch.works(&self.followers)) {
+        let attendance = epoch.check_attendance(&self.followers, cx);
+        if attendance.is_ok() {
+            match epoch.keeper.advance((&epoch.plan, &epoch.attendance), &self.followers, &self.evictions, cx) {
+                Ok(hosts) => self.lease_requests.extend(hosts),
+                Err(RowsAreGone) => {
+                    cx.out.notice("recovering, since the hosts that had some stored rows are gone".into());
+                    self.change_view(false, cx);
+                    return Ok(());
+                }
+            }
+        }
+        match attendance.map(|()| epoch.works(&self.followers)) {
             Err((host, failure)) => {
                 // Once failures recur, several hosts may be sick, and one epoch is to show them all.
                 let may_be_many = !self.evictions.is_empty()
@@ -71,6 +83,9 @@ impl Leader {
             }
             epoch.request_lease(cx);
             epoch.request_checkpoint(cx);
+        }
+        if is_review {
+            self.let_hosts_go(cx);
         }
         self.consider_leaving(cx)
     }

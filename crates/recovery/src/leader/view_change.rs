@@ -1,7 +1,7 @@
 //! A view change: the leader asks every host what its disk holds, and plans an epoch for those that answer.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use warpsim_catalog::{EpochId, Inventory};
@@ -13,7 +13,7 @@ use crate::leader::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
 use crate::sickness::eviction::Evictions;
-use crate::{Action, HostId, Member, Origin, Plan, timeouts};
+use crate::{Action, HostId, Member, Origin, Plan, Token, timeouts};
 
 #[derive(Default)]
 pub(crate) struct ViewChange {
@@ -99,8 +99,7 @@ impl ViewChange {
                 }
             }
         }
-        let has_kept_files = |host| followers[&host].status.has_kept_files && evictions.is_leaving(host);
-        let is_due = awaited.iter().all(|&host| evictions.contains(host) && !has_kept_files(host))
+        let is_due = awaited.iter().all(|&host| evictions.contains(host) && !evictions.is_leaving(host))
             && self.store.is_some();
         if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
             return Ok(None);
@@ -271,17 +270,11 @@ impl ViewChange {
             });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
-        let mut whole = Origin::all_whole(&inventories).peekable();
-        let kept = BTreeSet::from_iter(reports.values().flat_map(|report| &report.inventory.kept));
-        let is_leaving = |host: &HostId| evictions.is_leaving(*host);
-        let are_any_leaving = config.locations.keys().any(is_leaving);
-        let would_keep = |holders: &[HostId]| {
-            config.is_durable_on(holders.iter().copied().filter(|host| !is_leaving(host)))
-        };
-        let would_lack_copies = |old: &Origin| {
-            let holders = old.files.iter().map(|(_, holders)| holders);
-            !holders.chain(old.rows.iter().map(|rows| &rows.holders)).all(|holders| would_keep(holders))
-        };
+        let origin = Origin::latest_whole(&inventories);
+        let token = self.store.as_ref().filter(|_| config.shared_store).map(|store| {
+            let earlier = reports.values().filter_map(|report| report.token.as_ref());
+            Token::renewed(self.epoch, origin.as_ref().map(|origin| origin.commit.checkpoint), earlier, store)
+        });
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -291,11 +284,8 @@ impl ViewChange {
                 .keys()
                 .filter_map(|&host| Some((host, config.guests.get(&host)?.clone())))
                 .collect(),
-            origin: whole.peek().cloned(),
-            handed_over: whole
-                .take_while(|_| are_any_leaving && !config.shared_store)
-                .filter(|old| kept.contains(&old.commit.checkpoint.epoch) && would_lack_copies(old))
-                .collect(),
+            origin,
+            token: token.unwrap_or_default(),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {
                 last.recoveries.saturating_add((!is_move).into())

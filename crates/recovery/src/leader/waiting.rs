@@ -1,5 +1,6 @@
 //! Tells the user which hosts a run is waiting for, once one step of the protocol has taken several seconds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use warpsim_catalog::{CommitDelta, EpochId};
@@ -72,21 +73,24 @@ impl Epoch {
             let step = Step { epoch: self.plan.epoch, after: self.recorded_time(), task };
             Wait { step, hosts: hosts.collect() }
         };
-        let for_lease =
+        let of_epoch =
             |task, hosts| Wait { step: Step { epoch: self.plan.epoch, after: None, task }, hosts };
         let is_printing = self.awaits_lines();
         if self.processes.is_none() {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
+        } else if self.keeper.holds_up_commits() {
+            let hosts = BTreeSet::from_iter(self.keeper.busy_hosts());
+            Some(of_epoch("store files that lack copies", hosts.into_iter().collect()))
         } else if is_printing && !cx.me.has_lease {
             let hosts =
                 self.attendance.hosts().filter(|&host| !cx.out.lease.is_granted_by_follower(host, cx.config));
-            Some(for_lease("answer soon enough for a lease", hosts.collect()))
+            Some(of_epoch("answer soon enough for a lease", hosts.collect()))
         } else if is_printing && self.lacks_etcd_lease {
-            Some(for_lease("hear from etcd soon enough for a lease", vec![self.plan.leader]))
+            Some(of_epoch("hear from etcd soon enough for a lease", vec![self.plan.leader]))
         } else if is_printing && self.lacks_store_lease {
-            Some(for_lease("get a lease from the shared store", vec![self.plan.leader]))
+            Some(of_epoch("get a lease from the shared store", vec![self.plan.leader]))
         } else if is_printing && self.uncommitted(cx.config).is_some() {
             let time = self.committed.as_ref().map(CommitDelta::time);
             let wait = lacking("print the last line", &|work, _| work.has_printed(self.committed.as_ref()));

@@ -10,6 +10,8 @@ use warpsim_catalog::{
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, Input, Mark, Memory, Node, Note, Plan};
 
+use crate::copier::Copying;
+
 #[derive(Default)]
 pub struct Machine {
     pub process: Option<Process>,
@@ -60,6 +62,7 @@ pub struct Process {
     pub disk_answered_at: Duration,
     pub disk_silence: Duration,
     pub epoch: Option<EpochTask>,
+    pub copying: Vec<Copying>,
     /// Whether it is stopped by a signal.
     pub is_stopped: bool,
 }
@@ -83,7 +86,8 @@ pub enum DiskTask {
     List(EpochId, bool),
     Write(CheckpointFileId, bool),
     Record(Commit, bool),
-    Prune(Retention, bool),
+    /// With the plan, if it is for the store too.
+    Prune(Retention, Option<Arc<Plan>>),
     Mark(Mark),
     Remember(Note),
 }
@@ -96,6 +100,7 @@ pub struct Disk {
     /// Each record, unless it is damaged.
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub pieces: BTreeSet<PieceId>,
+    pub kept: BTreeSet<EpochId>,
     pub has_joined: bool,
     /// The times that leaders have marked in the store, each with its author.
     pub marks: BTreeSet<(Time, u64)>,
@@ -112,15 +117,24 @@ pub struct Disk {
 impl Disk {
     pub fn inventory(&self) -> Inventory {
         let latest = self.commits.values().flatten().next_back();
-        let loadable = self.files.keys().filter_map(|file| self.commits.get(&file.checkpoint)?.as_ref());
+        let loadable = self.checkpoints().into_iter().filter_map(|id| self.commits.get(&id)?.as_ref());
         Inventory {
             files: self.files.keys().copied().collect(),
-            kept: Vec::new(),
+            kept: self.kept.iter().copied().collect(),
             rows: PieceRange::covering(&self.pieces),
             commits: loadable.chain(latest).cloned().collect(),
             recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
             has_joined: self.has_joined,
         }
+    }
+
+    /// Those of which it has a file.
+    pub fn checkpoints(&self) -> BTreeSet<CheckpointId> {
+        self.files.keys().map(|file| file.checkpoint).collect()
+    }
+
+    pub fn prune(&mut self, is_wanted: impl Fn(CheckpointId) -> bool) {
+        self.files.retain(|file, _| is_wanted(file.checkpoint) || self.kept.contains(&file.checkpoint.epoch));
     }
 
     /// Whether the file can be read. A damaged one is found out, and removed.

@@ -4,6 +4,7 @@
 //! `scripts/weakened-rules` shows that the random tests alone catch each rule being weakened.
 
 mod authority;
+mod copier;
 mod copies;
 mod endings;
 mod etcd;
@@ -11,6 +12,7 @@ mod faults;
 mod floors;
 mod forks;
 mod histories;
+mod keeper;
 mod late_lines;
 mod launcher;
 mod leftovers;

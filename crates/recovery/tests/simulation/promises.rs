@@ -30,7 +30,7 @@ pub struct Promises {
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
     /// Those whose copies have been checked, as the first host announced them.
-    checked: BTreeSet<CheckpointId>,
+    pub checked: BTreeSet<CheckpointId>,
     by_host: BTreeMap<HostId, Time>,
     /// The latest commit that was announced in each epoch.
     by_epoch: BTreeMap<EpochId, Time>,
@@ -156,7 +156,7 @@ impl Promises {
     }
 
     /// In the store, or else on three machines in two racks, as far as the run has this many.
-    fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
+    pub fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
         let Some(holders) = holders else { return false };
         let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
         let listed = (0..).zip(&self.locations).filter(|(host, _)| !self.unlisted.contains(&HostId(*host)));

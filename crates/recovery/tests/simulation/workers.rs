@@ -67,7 +67,7 @@ impl World {
     }
 
     /// Whether a peer answers a host, at once or after a short pause.
-    fn gets_answers(&self, host: HostId, peer: HostId) -> bool {
+    pub fn gets_answers(&self, host: HostId, peer: HostId) -> bool {
         self.reaches(host, peer) || self.now < self.machines[peer.index()].excused_until
     }
 
@@ -142,6 +142,7 @@ impl World {
             for at in replicas.iter().chain([&host]) {
                 self.machines[at.index()].disk.pieces.insert(rows.next());
             }
+            self.store.pieces.extend(is_shared.then_some(rows.next()));
             rows.end += 1;
         }
         let totals = totals(file.checkpoint.time, file.rank, file.of);

@@ -44,6 +44,7 @@ pub struct Setup {
     pub has_store: bool,
     pub has_site_etcd: bool,
     pub takes_over: bool,
+    pub keeps_checkpoints: bool,
     pub checkpoint_every: Option<Duration>,
     pub until: Option<Time>,
     pub most_working: usize,
@@ -54,7 +55,7 @@ pub struct Setup {
 impl Setup {
     pub fn of(hosts: usize) -> Self {
         let (machines, starter) = (Vec::new(), Starter::ForgetfulLauncher);
-        let (has_store, has_site_etcd, takes_over, until) = Default::default();
+        let (has_store, has_site_etcd, takes_over, keeps_checkpoints, until) = Default::default();
         let (racks, checkpoint_every) = (vec![0; hosts], Some(Duration::from_millis(700)));
         let (most_working, end) = (usize::MAX, Time(10_000));
         Self {
@@ -64,6 +65,7 @@ impl Setup {
             has_store,
             has_site_etcd,
             takes_over,
+            keeps_checkpoints,
             checkpoint_every,
             until,
             most_working,
@@ -126,6 +128,8 @@ pub struct World {
     /// Whether rounds have so few events that one host would be quickest, and the run may act on that.
     pub has_thin_rounds: bool,
     pub checkpoint_cost: Duration,
+    /// How long each of the keeper's transfers takes.
+    pub copy_time: Duration,
     /// Whether each checkpoint file comes with a piece of rows.
     pub has_tables: bool,
     /// The bytes in the largest message so far, in a run that has tables.
@@ -175,6 +179,7 @@ impl World {
             hot_spot: None,
             has_thin_rounds: false,
             checkpoint_cost: Duration::ZERO,
+            copy_time: Duration::ZERO,
             has_tables: false,
             largest_message: 0,
             sent: BTreeMap::new(),
@@ -262,7 +267,7 @@ impl World {
             authority,
             takes_over: self.setup.takes_over,
             shared_store: self.setup.has_store,
-            keeps_checkpoints: false,
+            keeps_checkpoints: self.setup.keeps_checkpoints,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
             is_launched,
@@ -286,6 +291,7 @@ impl World {
             disk_answered_at: self.now,
             disk_silence: Duration::ZERO,
             epoch: None,
+            copying: Vec::new(),
             is_stopped: false,
         });
         self.greet(me);
@@ -310,6 +316,7 @@ impl World {
                         self.greet(host);
                     }
                     self.work(host);
+                    self.make_copies(host);
                     self.use_disk(host);
                     self.probe_disk(host);
                     self.think(host);
@@ -444,14 +451,19 @@ impl World {
             }
             DiskTask::Record(commit, is_shared) => {
                 for (owner, place) in places.into_iter().take(1 + usize::from(is_shared)) {
+                    place.kept.extend(self.setup.keeps_checkpoints.then_some(commit.checkpoint.epoch));
                     place.commits.insert(commit.checkpoint, Some(commit.clone()));
                     self.promises.records.entry(commit.checkpoint).or_default().insert(owner);
                 }
                 process.inbox.push_back(Input::Recorded(commit.checkpoint));
             }
-            DiskTask::Prune(retention, is_shared) => {
-                for (_, place) in places.into_iter().take(1 + usize::from(is_shared)) {
-                    place.files.retain(|file, _| retention.keeps(file.checkpoint));
+            DiskTask::Prune(retention, _) if self.setup.keeps_checkpoints => {
+                places[0].1.kept.extend(retention.last_two[0].map(|previous| previous.epoch))
+            }
+            DiskTask::Prune(retention, plan) => {
+                places[0].1.prune(|checkpoint| retention.keeps(checkpoint));
+                if let Some(plan) = plan {
+                    places[1].1.prune(|it| retention.in_shared_store().keeps(it) || !plan.token.covers(it));
                 }
             }
             DiskTask::Mark(mark) => {
@@ -547,7 +559,8 @@ impl World {
                 self.progress.get_mut(&plan.unwrap().epoch).unwrap().is_checkpoint_wanted = true
             }
             Action::Record(commit) => self.queue(host, DiskTask::Record(commit, is_shared)),
-            Action::Prune(retention) => self.queue(host, DiskTask::Prune(retention, is_shared)),
+            Action::Prune(retention) => self.queue(host, DiskTask::Prune(retention, plan.filter(|_| is_shared))),
+            Action::Copy(batch) => self.begin_copying(host, batch),
             Action::Propose(id, proposal, timeout) => {
                 self.in_flight.push((arrival, host, Event::Etcd(id, proposal, timeout)))
             }

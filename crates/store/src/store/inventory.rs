@@ -41,7 +41,7 @@ impl Store {
         Ok(!expected.is_empty() && !expected.is_subset(&self.pieces().await?))
     }
 
-    /// Likewise for the files of the last recorded checkpoint and later ones, but for those that this process has removed.
+    /// Likewise for the files of kept checkpoints, the last recorded one and later ones, but for those that this process has removed.
     pub async fn has_lost_checkpoint(&self) -> Result<bool, Error> {
         let expected = lock(&self.expected_files).clone();
         let found = self.checkpoint_files().await?;
@@ -78,8 +78,9 @@ impl Store {
                 }
             }
         }
-        let needed = inventory.files.iter().filter(|file| file.checkpoint.time >= inventory.recorded);
-        *lock(&self.expected_files) = needed.copied().collect();
+        lock(&self.kept_epochs).extend(&inventory.kept);
+        *lock(&self.expected_files) = inventory.files.iter().copied().collect();
+        self.expect_none_before(inventory.recorded);
         Ok(inventory)
     }
 
@@ -110,12 +111,11 @@ impl Store {
         self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
     }
 
-    /// Likewise in a shared store, where only the epochs that a host's `disk` has [claimed](Self::claim) are sure not to
-    /// be another run's.
-    pub async fn prune_claimed(&self, retention: &Retention, disk: &Self) -> Result<(), Error> {
-        let claimed = disk.list(name::EPOCHS, name::to_epoch).await?;
-        self.prune_where(|checkpoint| !retention.keeps(checkpoint) && claimed.contains(&checkpoint.epoch))
-            .await
+    /// Likewise in a shared store, where another start may still need any checkpoint but those that this one `may_remove`, or has copied there.
+    pub async fn prune_shared(&self, retention: &Retention, may_remove: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
+        let retention = retention.in_shared_store();
+        let written = lock(&self.written).clone();
+        self.prune_where(|it| !retention.keeps(it) && (may_remove(it) || written.contains(&it))).await
     }
 
     pub(super) async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
@@ -124,6 +124,7 @@ impl Store {
         let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
         files.retain(|file| goes(&file.checkpoint));
         let removed = self.remove(files.into_iter().map(FileId::Checkpoint)).await;
+        lock(&self.written).retain(|checkpoint| removed.is_err() || !is_unwanted(*checkpoint));
         let long = Vec::from_iter(lock(&self.records).long.iter().copied().filter(goes));
         for checkpoint in long {
             // One that stays as it is does no harm.

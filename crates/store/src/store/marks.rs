@@ -34,34 +34,27 @@ impl Store {
 
     /// Notes that no later command may prune this epoch's checkpoints, and returns once that is synced.
     pub async fn keep(&self, epoch: EpochId) -> Result<(), Error> {
+        lock(&self.kept_epochs).insert(epoch);
         self.mark(name::of_mark(name::KEPT, epoch)).await
     }
 
-    /// Notes on a host's disk that this epoch is of its run, which may then [prune](Self::prune_claimed) what the epoch
-    /// puts in a shared store.
+    /// Notes on a host's disk that this epoch is of its run, and so are the epoch's records in a shared store.
     pub async fn claim(&self, epoch: EpochId) -> Result<(), Error> {
         self.mark(name::of_mark(name::EPOCHS, epoch)).await
     }
 
-    /// Likewise for another run's epoch, of which this run only has a copy of one checkpoint.
-    pub async fn claim_copy(&self, epoch: EpochId) -> Result<(), Error> {
-        self.write(&name::of_mark(name::EPOCHS, epoch), Bytes::from_static(b"copied")).await
-    }
-
-    /// Whether this disk has [claimed](Self::claim) the epoch itself, and not a copy.
+    /// Whether this disk has [claimed](Self::claim) the epoch.
     pub async fn has_claimed(&self, epoch: EpochId) -> Result<bool, Error> {
-        match self.read(&name::of_mark(name::EPOCHS, epoch), |mark| Ok(mark.is_empty())).await {
-            Err(Error::Missing(_)) => Ok(false),
-            is_own => is_own,
-        }
+        self.has(&name::of_mark(name::EPOCHS, epoch)).await
     }
 
-    /// Notes that a signal has stopped a sequential run at this checkpoint, and prunes all earlier such but one.
+    /// Notes that a signal has stopped a sequential run at this checkpoint, and prunes all earlier such but one. In a shared
+    /// store they stay, since each is another start's last.
     /// A what-if's are kept apart, since it may have begun with the parallel engine's work.
     pub async fn note_interruption(&self, checkpoint: CheckpointId, is_what_if: bool) -> Result<(), Error> {
         self.mark(name::of_interruption(checkpoint, is_what_if)).await?;
         let mut old = self.interruptions(is_what_if).await?;
-        old.retain(|&other| other < checkpoint);
+        old.retain(|&other| other < checkpoint && !self.is_shared());
         old.pop_last();
         _ = self.prune_where(|checkpoint| old.contains(&checkpoint)).await;
         Ok(())

@@ -17,7 +17,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId};
+use warpsim_model::Time;
 
 use crate::error::explain;
 use crate::folder::make_folder_with;
@@ -41,8 +42,11 @@ pub struct Store {
     synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
-    /// Likewise the files of the last recorded checkpoint, and of any later one.
+    /// Likewise the files of the last recorded checkpoint, of any later one, and of those of these epochs, which are kept.
     expected_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
+    kept_epochs: Arc<Mutex<BTreeSet<EpochId>>>,
+    /// In a shared store, the checkpoints of which this process has written files, until it prunes them.
+    written: Arc<Mutex<BTreeSet<CheckpointId>>>,
     /// The files that are left out of listings, until they are written again.
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
@@ -69,6 +73,8 @@ impl Store {
             synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
             expected_files: Arc::default(),
+            kept_epochs: Arc::default(),
+            written: Arc::default(),
             passed_over: Arc::default(),
             records: Arc::default(),
         }
@@ -168,7 +174,10 @@ impl Store {
         lock(&self.passed_over).remove(&file.id());
         match file.id() {
             FileId::Piece(id) => lock(&self.expected_pieces).insert(id),
-            FileId::Checkpoint(id) => lock(&self.expected_files).insert(id),
+            FileId::Checkpoint(id) => {
+                lock(&self.written).extend(self.is_shared().then_some(id.checkpoint));
+                lock(&self.expected_files).insert(id)
+            }
         };
         Ok(())
     }
@@ -181,10 +190,15 @@ impl Store {
             records.discarded.remove(&commit.checkpoint);
             records.synced = records.synced.max(Some(commit.checkpoint));
         }
-        lock(&self.expected_files).retain(|file| file.checkpoint.time >= commit.time());
+        self.expect_none_before(commit.time());
         self.note_if_long(commit);
         self.remove_discarded_records().await;
         Ok(())
+    }
+
+    fn expect_none_before(&self, time: Time) {
+        let kept = lock(&self.kept_epochs).clone();
+        lock(&self.expected_files).retain(|file| file.checkpoint.time >= time || kept.contains(&file.checkpoint.epoch));
     }
 
     fn note_if_long(&self, commit: &Commit) {

@@ -1,0 +1,42 @@
+//! Each host's part in keeping copies: it begins the batches that it is sent, and prunes.
+
+use warpsim_catalog::Retention;
+use warpsim_model::Time;
+
+use super::Progress;
+use crate::message::{Heartbeat, Work};
+use crate::outbox::Outbox;
+use crate::{Action, Config};
+
+#[derive(Default)]
+pub(crate) struct Holder {
+    /// No later checkpoint on this disk has been committed: the epochs that took them could not, as long as this host was in them.
+    may_be_committed: Time,
+    /// What it last pruned by, as the keeper sent it.
+    pruned: Option<Retention>,
+}
+
+impl Holder {
+    pub fn new(config: &Config) -> Self {
+        Self { may_be_committed: config.floor, pruned: None }
+    }
+
+    /// Takes note that its epoch may commit any checkpoint up to this time.
+    pub fn note_may_commit(&mut self, time: Time) {
+        self.may_be_committed = self.may_be_committed.max(time);
+    }
+
+    pub fn obey(&mut self, heartbeat: &Heartbeat, work: &mut Work, may_prune: bool, out: &mut Outbox) {
+        for batch in &heartbeat.batches {
+            if work.batches.get(&batch.purpose).is_none_or(|last| last.number < batch.number) {
+                work.batches.insert(batch.purpose, Progress { number: batch.number, failed: None });
+                out.act(Action::Copy(batch.clone()));
+            }
+        }
+        if let Some(retention) = heartbeat.retention.filter(|_| may_prune)
+            && self.pruned.replace(retention) != self.pruned
+        {
+            out.act(Action::Prune(Retention { may_be_committed: self.may_be_committed, ..retention }));
+        }
+    }
+}
