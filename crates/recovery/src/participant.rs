@@ -504,6 +504,7 @@ impl Participant {
                 }
                 inventory.recorded = inventory.recorded.max(self.floor);
                 self.floor = inventory.recorded;
+                self.holder.note_listing(&inventory);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
                     let whole = inventory.commits.iter().filter(|commit| !commit.is_abridged());

@@ -1,6 +1,6 @@
 //! Each host's part in keeping copies: it begins the batches that it is sent, and prunes.
 
-use warpsim_catalog::Retention;
+use warpsim_catalog::{Inventory, Retention};
 use warpsim_model::Time;
 
 use super::Progress;
@@ -12,13 +12,19 @@ use crate::{Action, Config};
 pub(crate) struct Holder {
     /// No later checkpoint on this disk has been committed: the epochs that took them could not, as long as this host was in them.
     may_be_committed: Time,
+    /// The time of the latest file in its last listing.
+    latest_file: Time,
     /// What it last pruned by, as the keeper sent it.
     pruned: Option<Retention>,
 }
 
 impl Holder {
     pub fn new(config: &Config) -> Self {
-        Self { may_be_committed: config.floor, pruned: None }
+        Self { may_be_committed: config.floor, ..Self::default() }
+    }
+
+    pub fn note_listing(&mut self, inventory: &Inventory) {
+        self.latest_file = inventory.files.iter().map(|file| file.checkpoint.time).max().unwrap_or_default();
     }
 
     /// Takes note that its epoch may commit any checkpoint up to this time.
@@ -33,10 +39,20 @@ impl Holder {
                 out.act(Action::Copy(batch.clone()));
             }
         }
-        if let Some(retention) = heartbeat.retention.filter(|_| may_prune)
-            && self.pruned.replace(retention) != self.pruned
-        {
+        if let Some(retention) = heartbeat.retention.filter(|&it| may_prune && self.would_gain(it)) {
+            self.pruned = Some(retention);
             out.act(Action::Prune(Retention { may_be_committed: self.may_be_committed, ..retention }));
         }
+    }
+
+    /// Whether pruning might remove anything. It takes a listing, behind which the next record would wait.
+    fn would_gain(&self, retention: Retention) -> bool {
+        let is_news = match self.pruned {
+            Some(last) if last.committed.is_some() && last.last_two.contains(&last.committed) => {
+                Retention { committed: last.committed, ..retention } != last
+            }
+            last => last != Some(retention),
+        };
+        is_news && (retention.last_two[1].is_some() || self.latest_file > retention.latest_record)
     }
 }

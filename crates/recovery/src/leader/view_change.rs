@@ -270,11 +270,6 @@ impl ViewChange {
             });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
-        let origin = Origin::latest_whole(&inventories);
-        let token = self.store.as_ref().filter(|_| config.shared_store).map(|store| {
-            let earlier = reports.values().filter_map(|report| report.token.as_ref());
-            Token::renewed(self.epoch, origin.as_ref().map(|origin| origin.commit.checkpoint), earlier, store)
-        });
         let mut plan = Plan {
             epoch: self.epoch,
             leader: config.me,
@@ -284,8 +279,8 @@ impl ViewChange {
                 .keys()
                 .filter_map(|&host| Some((host, config.guests.get(&host)?.clone())))
                 .collect(),
-            origin,
-            token: token.unwrap_or_default(),
+            origin: Origin::latest_whole(&inventories),
+            token: Token::default(),
             floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
             recoveries: last.map_or(latest_totals.is_some().into(), |last| {
                 last.recoveries.saturating_add((!is_move).into())
@@ -297,6 +292,10 @@ impl ViewChange {
             evicted: evictions.evicted(),
             sharing: Default::default(),
         };
+        if let Some(store) = self.store.as_ref().filter(|_| config.shared_store) {
+            let earlier = reports.values().filter_map(|report| report.token.as_ref());
+            plan.token = Token::renewed(&plan, earlier, store, config.until);
+        }
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use warpsim_catalog::{CheckpointId, Commit, PieceId};
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Location};
+use warpsim_recovery::{Failure, HostId, Input, Location};
 
 use crate::machine::Disk;
 use crate::random::{for_each_seed, keep_running};
@@ -128,13 +128,17 @@ fn a_disk_that_is_lost_every_two_seconds_costs_no_checkpoint_and_fills_no_other(
 fn the_last_commit_is_copied_though_no_epoch_lives_to_take_a_checkpoint_or_to_finish_a_copy() {
     let mut world = with_rows(Setup { checkpoint_every: Some(SECOND), ..Setup::of(6) });
     world.copy_time = SECOND / 2;
-    for host in world.hosts().chain(world.hosts()) {
+    for host in world.hosts() {
+        let before = world.promises.announced;
         world.destroy(host);
         world.boot(host);
         for _ in 0..40 {
             world.run_for(SECOND / 4);
-            world.kill_worker(world.last_plan().leader);
+            // Killed workers would get their hosts quarantined.
+            let plan = world.last_plan();
+            world.tell(plan.leader, Input::Failed(plan.epoch, Failure::Transient("it is unlucky".into())));
         }
+        assert_eq!(world.promises.announced, before);
         world.assert_all_has_copies();
         assert!(world.commits_within(100 * SECOND));
     }
