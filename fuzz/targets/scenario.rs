@@ -64,7 +64,7 @@ fn run(input: &[u8]) {
     fs::write(&scenario, lines.join("\n")).unwrap();
     parts.for_each(|contents| fs::write(folder.path().join("file"), contents).unwrap());
 
-    let models = [warpsim::network(), ModelKind::of::<warpsim_phold::Phold>()];
+    let models = [ModelKind::of::<warpsim_network::Network>(), ModelKind::of::<warpsim_phold::Phold>()];
     let arguments = [scenario.to_str().unwrap()].into_iter().chain(flags);
     let Ok((simulation, footprint)) = warpsim::load(arguments, &models) else { return };
     if footprint > SMALL {
