@@ -18,7 +18,7 @@ All of it is pure moves. The 20 examples that have a result gave the same `resul
 | 16 units, with thin LTO | The cores are used. |
 | `net-base`, `net-topology` and `net-workload` leave `network` | Only three things pointed back: the proof of freedom from deadlock, the start of an entry at an endpoint, and the routing's use of the whole scenario. The first two stay in `network`, and the routing is given the three values that it read. |
 | `command`, `launcher` and `study` leave `warpsim` | `command` needed the network model for one function, which words a verdict. That is in `model` now, so an edit of the network rebuilds neither `command` nor `launcher`. |
-| `catalog` takes `HostId`, `Owners` and `Totals`, and `partition` is new | The store, the transport, the balancer and the recovery no longer need the engine. The partition's 1,500 lines would have been most of `catalog`, so they have a crate. |
+| `catalog` takes `HostId`, `Owners` and `Totals`, and `partition` is new | The store, the transport, the balancer and the recovery no longer need the engine. The partition's 1,300 lines would have been most of `catalog`, so they have a crate. |
 | `sim-credit` and `sim-ethernet` | Each has one function that is not generic, so the engines are compiled there, once. `warpsim::network()` uses them. |
 | The tutorial's crate has Cargo's own release profile | With thin LTO, linking alone took 41 s after each edit. |
 
