@@ -21,7 +21,7 @@ use crate::scenario::by_tier::ByTier;
 use crate::scenario::number_or_text::NumberOrText;
 use crate::scenario::registry::{KindChoice, KindTable};
 use crate::scenario::server_keys::{HostCosts, ServerKeys};
-use crate::scenario::text_or_table::text_or_table;
+use warpsim_net_base::scenario::text_or_table::text_or_table;
 
 /// An interconnect and its workload, simulated packet by packet.
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
