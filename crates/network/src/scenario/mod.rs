@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bytes, Time};
 pub(crate) use warpsim_net_base::scenario::{
-    Links, by_tier, key_set, keys, number_or_text, registry, server_keys, text_or_table,
+    Links, by_tier, key_set, keys, number_or_text, registry, server_keys,
 };
 
 use crate::probe::keys::ProbeKeys;
