@@ -87,11 +87,15 @@ pub fn locate_rows(
     wanted: &[PieceRange],
     inventories: &[(Option<HostId>, &[PieceRange])],
 ) -> Option<Vec<PieceLocation>> {
-    Some(find_rows(wanted, inventories)).filter(|all| all.iter().all(|at| at.is_in_store || !at.holders.is_empty()))
+    Some(find_rows(wanted, inventories))
+        .filter(|all| all.iter().all(|at| at.is_in_store || !at.holders.is_empty()))
 }
 
 /// Likewise, but pieces that are nowhere are listed too.
-pub fn find_rows(wanted: &[PieceRange], inventories: &[(Option<HostId>, &[PieceRange])]) -> Vec<PieceLocation> {
+pub fn find_rows(
+    wanted: &[PieceRange],
+    inventories: &[(Option<HostId>, &[PieceRange])],
+) -> Vec<PieceLocation> {
     let (mut locations, mut logs) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for &(owner, ranges) in inventories {
         ranges.iter().for_each(|held| logs.entry((held.epoch, held.rank)).or_default().push((owner, held)));

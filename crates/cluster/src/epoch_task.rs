@@ -359,9 +359,7 @@ async fn store_checkpoints(
     mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange, Storing)>,
 ) -> Result<(), Failure> {
     let (mut latest, stop) = (plan.start(), plan.stop(context.config.until));
-    while let Some((Checkpoint { time, shards }, pause, rows, _storing)) =
-        checkpoints.recv().await
-    {
+    while let Some((Checkpoint { time, shards }, pause, rows, _storing)) = checkpoints.recv().await {
         // A checkpoint that gains nothing is dropped, unless the run is to stop at it.
         if std::mem::replace(&mut latest, time) >= time && stop != Some(time) {
             continue;

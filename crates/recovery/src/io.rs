@@ -9,8 +9,8 @@ use warpsim_model::Time;
 use warpsim_partition::Load;
 
 use crate::{
-    Announcement, Batch, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Purpose, Roster,
-    RunState, Stored,
+    Announcement, Batch, Ending, Failure, HostId, Mark, Marks, Message, Note, Pids, Plan, Proposal, Purpose,
+    Roster, RunState, Stored,
 };
 
 /// Something that happened. One that names a past epoch is ignored.

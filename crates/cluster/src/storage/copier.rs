@@ -39,7 +39,10 @@ impl Copier {
         let tasks = self.0.entry(batch.purpose).or_default();
         tasks.retain(|task| !task.handle.is_finished() && task.began.elapsed() < timeouts::for_file(0));
         tasks.truncate(1);
-        tasks.push(Task { began: Instant::now(), handle: context.spawn(copy_all(context.clone(), plan, batch)) });
+        tasks.push(Task {
+            began: Instant::now(),
+            handle: context.spawn(copy_all(context.clone(), plan, batch)),
+        });
     }
 }
 
@@ -75,7 +78,13 @@ async fn copy_all(context: Arc<Context>, plan: Arc<Plan>, batch: Batch) {
 }
 
 /// Returns whether the copy is made.
-async fn copy(context: &Context, plan: &Plan, purpose: Purpose, id: FileId, from: &[HostId]) -> Result<bool, Failure> {
+async fn copy(
+    context: &Context,
+    plan: &Plan,
+    purpose: Purpose,
+    id: FileId,
+    from: &[HostId],
+) -> Result<bool, Failure> {
     if purpose == Purpose::Spare {
         return spare_pieces::renew(context, plan, id).await;
     }
@@ -83,7 +92,9 @@ async fn copy(context: &Context, plan: &Plan, purpose: Purpose, id: FileId, from
     match (purpose, id) {
         (Purpose::Upload, _) => replication::replicate(context, &file, &[]).await?,
         (Purpose::Kept, FileId::Checkpoint(id)) => {
-            let Some(commit) = whole_record(context, plan, id.checkpoint, from).await else { return Ok(false) };
+            let Some(commit) = whole_record(context, plan, id.checkpoint, from).await else {
+                return Ok(false);
+            };
             // A listing that shows the file must mean that it is safe from pruning, and can be loaded.
             let write = async {
                 disk.record_as_kept(&commit).await?;
@@ -97,7 +108,12 @@ async fn copy(context: &Context, plan: &Plan, purpose: Purpose, id: FileId, from
 }
 
 /// Looks on this host's disk, then on those of the checkpoint's `holders`, and then on all others.
-async fn whole_record(context: &Context, plan: &Plan, id: CheckpointId, holders: &[HostId]) -> Option<Commit> {
+async fn whole_record(
+    context: &Context,
+    plan: &Plan,
+    id: CheckpointId,
+    holders: &[HostId],
+) -> Option<Commit> {
     let own = hangs::limit(context, "read a record", 0, context.disk.commit(id)).await;
     let mut found = own.ok().and_then(Result::ok);
     let hosts = holders.iter().copied().chain(plan.members.iter().map(|member| member.host));

@@ -185,7 +185,11 @@ async fn complete_record(context: &Context) -> Result<(), Error> {
 }
 
 /// A run that keeps its checkpoints removes none, and makes sure that the one it began with is kept too.
-async fn prune(context: &Context, shared: Option<(&Store, &Plan)>, retention: &Retention) -> Result<(), Error> {
+async fn prune(
+    context: &Context,
+    shared: Option<(&Store, &Plan)>,
+    retention: &Retention,
+) -> Result<(), Error> {
     if context.settings.keeps_checkpoints {
         let Some(previous) = retention.last_two[0] else { return Ok(()) };
         for store in [&context.disk].into_iter().chain(shared.map(|(store, _)| store)) {

@@ -23,7 +23,11 @@ pub(crate) async fn send(link: &mut PeerConnection, mut record: Result<Commit, F
 }
 
 /// Gets a host's record of a checkpoint.
-pub(crate) async fn ask(context: &Context, host: HostId, id: CheckpointId) -> Result<Option<Commit>, Failure> {
+pub(crate) async fn ask(
+    context: &Context,
+    host: HostId,
+    id: CheckpointId,
+) -> Result<Option<Commit>, Failure> {
     let mut link = bulk::open(context, host, Request::GetRecord(id)).await?;
     let commit = receive(&mut link).await.map_err(|_| Failure::Unreachable(host))??;
     Ok((commit.checkpoint == id).then_some(commit))

@@ -220,6 +220,10 @@ async fn ask_for_file(context: &Context, host: HostId, id: FileId) -> Result<Opt
     Ok(offload(move || DataFile::check(id, bytes.into())).await.ok().map(SoundCopy::File))
 }
 
-async fn ask_for_record(context: &Context, host: HostId, id: CheckpointId) -> Result<Option<SoundCopy>, Failure> {
+async fn ask_for_record(
+    context: &Context,
+    host: HostId,
+    id: CheckpointId,
+) -> Result<Option<SoundCopy>, Failure> {
     Ok(record_transfer::ask(context, host, id).await?.map(SoundCopy::Record))
 }

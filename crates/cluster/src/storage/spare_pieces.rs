@@ -43,7 +43,8 @@ pub(crate) async fn keep(context: &Context, piece: &DataFile) -> Result<(), Fail
 /// Makes a spare of a piece that the store has. Returns whether that is settled. The run does not need the piece yet, so a read that fails is no
 /// reason to give it up.
 pub(crate) async fn renew(context: &Context, plan: &Plan, id: FileId) -> Result<bool, Failure> {
-    let Some(shared) = context.shared.as_ref().filter(|_| !context.store_health.lacks_spares.load(Relaxed)) else {
+    let Some(shared) = context.shared.as_ref().filter(|_| !context.store_health.lacks_spares.load(Relaxed))
+    else {
         return Ok(true);
     };
     let piece = match hangs::get(context, shared, id).await {

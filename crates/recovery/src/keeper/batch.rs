@@ -67,7 +67,9 @@ pub enum Files {
 impl fmt::Display for Files {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Checkpoint(file) => write!(formatter, "a file of the checkpoint at {}", file.checkpoint.time),
+            Self::Checkpoint(file) => {
+                write!(formatter, "a file of the checkpoint at {}", file.checkpoint.time)
+            }
             Self::Rows(_) => formatter.write_str("a piece of rows"),
         }
     }

@@ -171,7 +171,12 @@ impl Ledger {
     }
 
     /// All that must survive, with the hosts that have it.
-    fn wanted(&self, plan: &Plan, presence: &Presence, config: &Config) -> Vec<(Purpose, Files, Vec<HostId>)> {
+    fn wanted(
+        &self,
+        plan: &Plan,
+        presence: &Presence,
+        config: &Config,
+    ) -> Vec<(Purpose, Files, Vec<HostId>)> {
         let is_there = |host: HostId| presence.sources.contains(&host) || presence.counts(host);
         let disks = self.disks.iter().filter(|(host, _)| is_there(**host));
         let places = disks.clone().map(|(&host, disk)| (Some(host), &disk.rows[..]));
@@ -203,8 +208,11 @@ impl Ledger {
         }
         // A run that has gone back has other rows than the checkpoints that it kept before.
         let ends = BTreeMap::from_iter(inherited.iter().map(|rows| ((rows.epoch, rows.rank), rows.end)));
-        let others = self.kept_logs.iter().map(|(log @ &(epoch, rank), &end)| {
-            PieceRange { epoch, rank, first: ends.get(log).copied().unwrap_or(0), end }
+        let others = self.kept_logs.iter().map(|(log @ &(epoch, rank), &end)| PieceRange {
+            epoch,
+            rank,
+            first: ends.get(log).copied().unwrap_or(0),
+            end,
         });
         let others = find_rows(&Vec::from_iter(others.filter(|rows| !rows.is_empty())), &places);
         wanted.extend(others.into_iter().map(|at| (Purpose::Kept, Files::Rows(at.pieces), at.holders)));

@@ -121,7 +121,13 @@ impl Keeper {
             if lane.ordered.is_none() && work_of(host).is_some() {
                 self.batches += 1;
                 let transfers = lane.queue.drain(..lane.queue.len().min(TRANSFERS_IN_A_BATCH)).collect();
-                lane.ordered = Some(Batch { epoch: plan.epoch, number: self.batches, purpose, transfers, is_last: lane.queue.is_empty() });
+                lane.ordered = Some(Batch {
+                    epoch: plan.epoch,
+                    number: self.batches,
+                    purpose,
+                    transfers,
+                    is_last: lane.queue.is_empty(),
+                });
                 told.push(host);
             }
         }
@@ -146,7 +152,10 @@ impl Keeper {
                     self.retry_at = Some(cx.now + most.min(least * (1 << self.tries.min(16))));
                     self.tries += 1;
                     if self.tries == TRIES_FOR_A_LEAVER && purpose == Purpose::Kept {
-                        cx.out.notice(format!("{host} can't get a copy of {}, which lacks one", transfer.files));
+                        cx.out.notice(format!(
+                            "{host} can't get a copy of {}, which lacks one",
+                            transfer.files
+                        ));
                     }
                 }
                 self.failed.push((purpose, transfer));

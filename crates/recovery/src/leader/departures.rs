@@ -50,8 +50,14 @@ impl Leader {
                     .hosts()
                     .all(|host| epoch.attendance.counts(host) || self.evictions.contains(host))
         };
-        if epoch.recorded.is_some() && !epoch.is_recomputing() && !self.are_all_leaving(cx.config) && has_all_copies() {
-            for (host, _) in self.leavers().filter(|&(host, _)| !epoch.plan.needs(host) && !epoch.keeper.needs(host)) {
+        if epoch.recorded.is_some()
+            && !epoch.is_recomputing()
+            && !self.are_all_leaving(cx.config)
+            && has_all_copies()
+        {
+            for (host, _) in
+                self.leavers().filter(|&(host, _)| !epoch.plan.needs(host) && !epoch.keeper.needs(host))
+            {
                 cx.out.send(host, Body::Finished(Ending::Left(true)));
             }
         }

@@ -81,7 +81,8 @@ impl Leader {
             match &follower.status.activity {
                 Activity::Listed(.., receipt) if heartbeat.participation != Participation::None => {
                     // The keeper is to have the listing of a spare that comes late.
-                    heartbeat.plan = (!is_relayed && follower.report.value().is_some()).then(|| epoch.part_after(*receipt))
+                    heartbeat.plan =
+                        (!is_relayed && follower.report.value().is_some()).then(|| epoch.part_after(*receipt))
                 }
                 Activity::Working(_, work) => {
                     heartbeat.batches = epoch.keeper.batches_for(to, work);

@@ -24,7 +24,8 @@ impl Leader {
         }
         let attendance = epoch.check_attendance(&self.followers, cx);
         if attendance.is_ok() {
-            match epoch.keeper.advance((&epoch.plan, &epoch.attendance), &self.followers, &self.evictions, cx) {
+            match epoch.keeper.advance((&epoch.plan, &epoch.attendance), &self.followers, &self.evictions, cx)
+            {
                 Ok(hosts) => self.lease_requests.extend(hosts),
                 Err(RowsAreGone) => {
                     cx.out.notice("recovering, since the hosts that had some stored rows are gone".into());

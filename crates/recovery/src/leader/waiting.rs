@@ -73,8 +73,7 @@ impl Epoch {
             let step = Step { epoch: self.plan.epoch, after: self.recorded_time(), task };
             Wait { step, hosts: hosts.collect() }
         };
-        let of_epoch =
-            |task, hosts| Wait { step: Step { epoch: self.plan.epoch, after: None, task }, hosts };
+        let of_epoch = |task, hosts| Wait { step: Step { epoch: self.plan.epoch, after: None, task }, hosts };
         let is_printing = self.awaits_lines();
         if self.processes.is_none() {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))

@@ -41,13 +41,18 @@ impl World {
                 return true;
             }
             if !self.transfer(host, batch.purpose, transfer) {
-                let is_silent = |&&from: &&HostId| !self.gets_answers(host, from) || self.suffers(from, Sickness::DiskHangs);
+                let is_silent = |&&from: &&HostId| {
+                    !self.gets_answers(host, from) || self.suffers(from, Sickness::DiskHangs)
+                };
                 let silent = transfer.from.iter().find(is_silent);
                 if silent.is_some() && waited < timeouts::TRANSFER {
                     return true;
                 } else if batch.purpose.is_vital() {
                     let missing = Failure::Transient("a piece is missing".into());
-                    self.tell(host, Input::Failed(batch.epoch, silent.map_or(missing, |&it| Failure::Unreachable(it))));
+                    self.tell(
+                        host,
+                        Input::Failed(batch.epoch, silent.map_or(missing, |&it| Failure::Unreachable(it))),
+                    );
                     return false;
                 }
                 failed.push(next.0);
@@ -60,15 +65,23 @@ impl World {
 
     /// Returns whether the files could be had.
     fn transfer(&mut self, host: HostId, purpose: Purpose, Transfer { files, from }: &Transfer) -> bool {
-        let answers = |&from: &HostId| self.gets_answers(host, from) && !self.suffers(from, Sickness::DiskHangs);
+        let answers =
+            |&from: &HostId| self.gets_answers(host, from) && !self.suffers(from, Sickness::DiskHangs);
         let sources = Vec::from_iter(from.iter().copied().filter(answers));
         match *files {
             Files::Rows(rows) => {
                 let disks = sources.iter().map(|at| &self.machines[at.index()].disk);
-                if !disks.chain([&self.store]).any(|place| rows.ids().all(|piece| place.pieces.contains(&piece))) {
+                if !disks
+                    .chain([&self.store])
+                    .any(|place| rows.ids().all(|piece| place.pieces.contains(&piece)))
+                {
                     return false;
                 }
-                let place = if purpose == Purpose::Upload { &mut self.store } else { &mut self.machines[host.index()].disk };
+                let place = if purpose == Purpose::Upload {
+                    &mut self.store
+                } else {
+                    &mut self.machines[host.index()].disk
+                };
                 place.pieces.extend(rows.ids());
             }
             Files::Checkpoint(file) => {
@@ -76,8 +89,11 @@ impl World {
                     return false;
                 }
                 if purpose == Purpose::Kept {
-                    let record = |at: HostId| self.machines[at.index()].disk.commits.get(&file.checkpoint)?.clone();
-                    let Some(commit) = self.hosts().filter(|&at| self.gets_answers(host, at)).find_map(record) else {
+                    let record =
+                        |at: HostId| self.machines[at.index()].disk.commits.get(&file.checkpoint)?.clone();
+                    let Some(commit) =
+                        self.hosts().filter(|&at| self.gets_answers(host, at)).find_map(record)
+                    else {
                         return false;
                     };
                     let disk = &mut self.machines[host.index()].disk;

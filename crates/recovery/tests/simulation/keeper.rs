@@ -10,7 +10,7 @@ use warpsim_recovery::{Failure, HostId, Input, Location};
 use crate::machine::Disk;
 use crate::random::{for_each_seed, keep_running};
 use crate::world::{STEP, Setup, Starter, World};
-use crate::{SECOND, hosts};
+use crate::{SECOND, hosts, under_way};
 
 impl World {
     fn holders(&self, has: impl Fn(&Disk) -> bool) -> BTreeSet<Option<HostId>> {
@@ -34,7 +34,8 @@ impl World {
 
     fn lacks_copies(&self, id: CheckpointId) -> bool {
         let disks = self.machines.iter().map(|machine| &machine.disk).chain([&self.store]);
-        let files = BTreeSet::from_iter(disks.flat_map(|disk| disk.files.keys()).filter(|it| it.checkpoint == id));
+        let files =
+            BTreeSet::from_iter(disks.flat_map(|disk| disk.files.keys()).filter(|it| it.checkpoint == id));
         files.first().is_none_or(|file| file.of as usize != files.len())
             || files.iter().any(|&file| {
                 let has = |disk: &Disk| disk.files.contains_key(file) && disk.commits.contains_key(&id);
@@ -82,8 +83,8 @@ fn after_any_faults_the_last_commit_and_its_rows_get_all_their_copies_and_the_re
         world.suffer(20 * SECOND);
         world.heal();
         let has_all = |world: &World| {
-            let is_recent = |id: &CheckpointId| id.time >= world.promises.announced;
-            world.machines.iter().all(|it| it.disk.commits.keys().next_back().is_some_and(is_recent))
+            let last = world.promises.checked.last();
+            world.machines.iter().all(|it| last.is_some_and(|last| it.disk.commits.contains_key(last)))
         };
         for _ in 0..3 {
             let before = world.promises.announced;
@@ -126,15 +127,14 @@ fn a_disk_that_is_lost_every_two_seconds_costs_no_checkpoint_and_fills_no_other(
 
 #[test]
 fn the_last_commit_is_copied_though_no_epoch_lives_to_take_a_checkpoint_or_to_finish_a_copy() {
-    let mut world = with_rows(Setup { checkpoint_every: Some(SECOND), ..Setup::of(6) });
-    world.copy_time = SECOND / 2;
+    let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(6) });
+    world.copy_time = SECOND * 3 / 5;
     for host in world.hosts() {
         let before = world.promises.announced;
         world.destroy(host);
         world.boot(host);
-        for _ in 0..40 {
-            world.run_for(SECOND / 4);
-            // Killed workers would get their hosts quarantined.
+        for _ in 0..7 {
+            world.run_for(SECOND * 2 / 5);
             let plan = world.last_plan();
             world.tell(plan.leader, Input::Failed(plan.epoch, Failure::Transient("it is unlucky".into())));
         }
@@ -182,7 +182,7 @@ fn a_kept_checkpoint_is_copied_from_a_spare_that_comes_late_with_its_last_copy()
 #[test]
 fn no_commit_comes_between_the_naming_of_racks_and_the_spreading_of_old_rows() {
     let mut world = with_rows(Setup { keeps_checkpoints: true, ..Setup::of(9) });
-    // The old files are on every third host, so that they are all in one rack.
+    // The first epoch's copies are three hosts apart, so they will all be in one rack. Those of the next will not.
     world.cut_power();
     world.setup.most_working = 4;
     world.boot_all();

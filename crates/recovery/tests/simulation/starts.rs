@@ -118,20 +118,31 @@ fn with_a_store_a_host_that_misses_the_whole_run_gets_the_result_from_its_last_c
     assert!(world.publishes_within(40 * SECOND, HostId(2)) && world.last_plan().origin.is_some());
 }
 
+/// Whether the last of four hosts that have an etcd gets the result, if it starts once all others are gone.
+fn latecomer_publishes(have_others_run: bool) -> (bool, Vec<String>) {
+    let setup = Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(4) };
+    let mut world = World::new(1, Setup { end: warpsim_model::Time(100), ..setup });
+    hosts([0, 1, 2]).into_iter().filter(|_| have_others_run).for_each(|host| world.boot(host));
+    world.run_for(30 * SECOND);
+    assert!(world.machines.iter().all(|machine| machine.process.is_none()));
+    world.boot(HostId(3));
+    (world.publishes_within(130 * SECOND, HostId(3)), world.failures)
+}
+
 /// Expected to fail: a host that has too few peers does not ask its etcd.
 #[test]
 #[should_panic(expected = "only 1 of the 4 hosts could be reached")]
-fn with_an_etcd_a_host_that_misses_the_whole_run_gets_the_result_and_one_whose_peers_never_came_gives_up() {
-    for have_others_run in [true, false] {
-        let setup = Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(4) };
-        let mut world = World::new(1, Setup { end: warpsim_model::Time(100), ..setup });
-        hosts([0, 1, 2]).into_iter().filter(|_| have_others_run).for_each(|host| world.boot(host));
-        world.run_for(30 * SECOND);
-        assert!(world.machines.iter().all(|machine| machine.process.is_none()));
-        world.boot(HostId(3));
-        assert_eq!(world.publishes_within(130 * SECOND, HostId(3)), have_others_run, "{:?}", world.failures);
-        assert_eq!(world.failures.is_empty(), have_others_run);
-    }
+fn with_an_etcd_a_host_that_misses_the_whole_run_gets_the_result() {
+    assert_eq!(latecomer_publishes(true), (true, Vec::new()));
+}
+
+#[test]
+fn with_an_etcd_a_host_whose_peers_never_came_gives_up() {
+    let (has_published, failures) = latecomer_publishes(false);
+    assert!(
+        !has_published && failures.len() == 1 && failures[0].contains("only 1 of the 4 hosts"),
+        "{failures:?}"
+    );
 }
 
 /// Expected to fail: nobody is left to tell it.

@@ -559,7 +559,9 @@ impl World {
                 self.progress.get_mut(&plan.unwrap().epoch).unwrap().is_checkpoint_wanted = true
             }
             Action::Record(commit) => self.queue(host, DiskTask::Record(commit, is_shared)),
-            Action::Prune(retention) => self.queue(host, DiskTask::Prune(retention, plan.filter(|_| is_shared))),
+            Action::Prune(retention) => {
+                self.queue(host, DiskTask::Prune(retention, plan.filter(|_| is_shared)))
+            }
             Action::Copy(batch) => self.begin_copying(host, batch),
             Action::Propose(id, proposal, timeout) => {
                 self.in_flight.push((arrival, host, Event::Etcd(id, proposal, timeout)))

@@ -112,7 +112,11 @@ impl Store {
     }
 
     /// Likewise in a shared store, where another start may still need any checkpoint but those that this one `may_remove`, or has copied there.
-    pub async fn prune_shared(&self, retention: &Retention, may_remove: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
+    pub async fn prune_shared(
+        &self,
+        retention: &Retention,
+        may_remove: impl Fn(CheckpointId) -> bool,
+    ) -> Result<(), Error> {
         let retention = retention.in_shared_store();
         let written = lock(&self.written).clone();
         self.prune_where(|it| !retention.keeps(it) && (may_remove(it) || written.contains(&it))).await

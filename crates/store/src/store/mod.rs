@@ -198,7 +198,8 @@ impl Store {
 
     fn expect_none_before(&self, time: Time) {
         let kept = lock(&self.kept_epochs).clone();
-        lock(&self.expected_files).retain(|file| file.checkpoint.time >= time || kept.contains(&file.checkpoint.epoch));
+        lock(&self.expected_files)
+            .retain(|file| file.checkpoint.time >= time || kept.contains(&file.checkpoint.epoch));
     }
 
     fn note_if_long(&self, commit: &Commit) {

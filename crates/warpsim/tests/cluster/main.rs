@@ -11,6 +11,7 @@ mod backups;
 mod bad_folders;
 mod bucket;
 mod copied_folders;
+mod copies;
 mod crashes;
 #[path = "../deadline/mod.rs"]
 mod deadline;

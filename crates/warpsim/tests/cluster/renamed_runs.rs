@@ -81,9 +81,7 @@ fn a_shared_folder_that_only_one_machine_still_sees_gives_all_its_hosts_files() 
     assert!(site.logged_start(0) >= committed);
 }
 
-/// Expected to fail: a clone that has its original's serial number too, or none, is taken for the original.
 #[test]
-#[should_panic(expected = "its checkpoint was removed")]
 fn a_clone_that_nothing_tells_from_its_original_leaves_its_last_checkpoint_in_the_store() {
     let mut site = Site::new(Wiring::loopback(1));
     assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
@@ -92,17 +90,6 @@ fn a_clone_that_nothing_tells_from_its_original_leaves_its_last_checkpoint_in_th
     (21..24).for_each(|until| assert_eq!(run(&mut site, 0, &format!("--until {until}us")), Some(0)));
     assert_eq!(run(&mut site, 1, "--until 15us --run-name original"), Some(0));
     assert!(!site.has_recomputed(), "its checkpoint was removed");
-}
-
-/// Expected to fail: a new disk can't tell the run's former checkpoints from those of a start that still needs them.
-#[test]
-#[should_panic(expected = "old checkpoints stay")]
-fn a_run_that_has_lost_its_disk_leaves_only_two_checkpoints_in_the_store() {
-    let mut site = Site::new(Wiring::loopback(1));
-    assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
-    fs::remove_dir_all(site.disk(0)).unwrap();
-    (21..24).for_each(|until| assert_eq!(run(&mut site, 0, &format!("--until {until}us")), Some(0)));
-    assert!(crate::files::checkpoint_files_in(&site.path("store")).len() <= 2, "old checkpoints stay");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Whose checkpoints are whose: several runs and builds on one store, kept checkpoints, and a store that is not shared.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -55,9 +56,43 @@ fn partial_time(site: &Site, machine: usize) -> u64 {
     json_in(&site.disk(machine).join("partial.json")).unwrap()["until_ps"].as_u64().unwrap() / MICROSECOND
 }
 
-/// Takes a run through enough commits for it to prune all that it began with.
+/// Takes a run through three more starts.
 fn go_on(site: &mut Site, machine: usize, command: &str) {
     (31..34).for_each(|until| run(site, machine, &format!("{command} --workers 2 --until {until}us")));
+}
+
+/// Beside the `earlier` files, the store has what each of those starts began with, and the last one's last two checkpoints.
+fn assert_one_checkpoint_of_each_start(site: &Site, earlier: &[PathBuf]) {
+    let mut files = checkpoint_files_in(&site.path("store"));
+    files.retain(|file| !earlier.contains(file));
+    let mut times = Vec::from_iter(whole(files).iter().map(|name| name[..20].parse::<u64>().unwrap()));
+    times.sort();
+    // The first start has pruned its copy of another run's checkpoint only if it took two itself.
+    times.retain(|&time| time != 20 * MICROSECOND);
+    if times.len() == 4 {
+        times.remove(2);
+    }
+    assert_eq!(times, [31, 32, 33].map(|time| time * MICROSECOND));
+}
+
+#[test]
+fn a_start_prunes_all_but_the_checkpoint_that_it_resumed_from_and_its_last_two_whatever_its_disk_has() {
+    let mut site = with_store(1);
+    let mut resumed = Vec::new();
+    for _ in 0..3 {
+        site.run(&["--workers", "2"]);
+        (0..5).for_each(|_| site.await_commit());
+        site.cut_power();
+        site.assert_no_process_is_left();
+        fs::remove_dir_all(site.disk(0)).unwrap();
+        let records = whole(records_in(&site.path("store")));
+        let files = whole(checkpoint_files_in(&site.path("store")));
+        let is_left = |record: &&String| files.iter().any(|file| file.starts_with(*record));
+        let left = BTreeSet::from_iter(records.iter().filter(is_left).cloned());
+        // The power may have gone between a record and its pruning.
+        assert!(resumed.iter().all(|it| left.contains(it)) && left.len() <= resumed.len() + 3, "{left:?}");
+        resumed.extend(left.last().cloned());
+    }
 }
 
 #[test]
@@ -69,7 +104,7 @@ fn a_run_resumes_from_anothers_checkpoint_and_prunes_only_its_own() {
         go_on(&mut site, 1, command);
         assert_eq!(times(&site, 1, "resumed")[0], 20);
         assert!(first.iter().all(|file| file.exists()), "{command}");
-        assert_eq!(checkpoint_files_in(&site.path("store")).len(), first.len() + 2);
+        assert_one_checkpoint_of_each_start(&site, &first);
     }
 }
 
@@ -130,7 +165,7 @@ fn a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints() {
     shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
     go_on(&mut site, 1, BY_HAND);
     assert!(originals.iter().all(|file| file.exists()));
-    assert_eq!(checkpoint_files_in(&site.path("store")).len(), originals.len() + 2);
+    assert_one_checkpoint_of_each_start(&site, &originals);
     run(&mut site, 0, &format!("{BY_HAND} --workers 2 --until 25us --run-name original"));
     assert!(times(&site, 0, "resumed").contains(&20) && !site.has_recomputed());
 }
@@ -342,7 +377,10 @@ fn kept_checkpoints_stay_when_the_run_goes_on_without_the_flag() {
         let kept = checkpoint_files_in(&site.path(""));
         go_on(&mut site, 0, "run");
         assert!(kept.len() >= 3 && kept.iter().all(|file| file.exists()), "{how}");
-        assert_eq!(checkpoint_files_in(&site.path("")).len(), kept.len() + 2);
+        match site.flags.is_empty() {
+            true => assert_eq!(checkpoint_files_in(&site.path("")).len(), kept.len() + 2),
+            false => assert_one_checkpoint_of_each_start(&site, &kept),
+        }
     }
 }
 

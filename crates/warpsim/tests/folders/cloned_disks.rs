@@ -1,10 +1,10 @@
-//! A clone of a whole disk is a copy, though its inodes have their original's numbers.
+//! Nothing on a clone of a whole disk tells it from its original.
 
 use crate::desk::{Desk, WARPSIM};
 use crate::other_users::has_root;
 
 #[test]
-fn a_clone_of_a_disk_leaves_the_originals_checkpoint_in_the_store_and_the_original_prunes_it() {
+fn a_clone_of_a_disk_leaves_the_originals_checkpoint_in_the_store() {
     if !has_root() || !std::path::Path::new("/dev/loop-control").exists() {
         return;
     }
@@ -20,6 +20,4 @@ fn a_clone_of_a_disk_leaves_the_originals_checkpoint_in_the_store_and_the_origin
     let is_there = || desk.path(desk.read("first").trim()).exists();
     run_on("clone", "6us 7us 8us");
     assert!(is_there(), "the clone has pruned it");
-    run_on("original", "9us 10us 11us");
-    assert!(!is_there(), "the original has left it");
 }
