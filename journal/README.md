@@ -81,6 +81,7 @@ Some things that the entries take for granted:
 
 ## Surviving failures
 
+- [One keeper of copies](keeper.md): it compares states in place of meeting events, and a start prunes a store by a token in memory.
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [What no recovery can mend](limits-of-recovery.md)

@@ -1,5 +1,7 @@
 # Tables larger than memory
 
+*How files are copied and pruned has since been replaced by [one keeper of copies](keeper.md).*
+
 ## The problem
 
 With `output.records`, rows stayed in each worker's ledger until the end. Every checkpoint wrote them all again, and the leader sorted them in

@@ -1,5 +1,7 @@
 # A copy of a folder took the original's epochs for its own
 
+*How files are copied and pruned has since been replaced by [one keeper of copies](../keeper.md).*
+
 **How it showed.** Found by reading. It takes a `--store` and one name for both runs, which hosts that are started by hand have by default. The copy went on, and removed
 the checkpoints of the original's last commit, which then had to compute all again to stop before the copy's time. And a copy that was made while its run went on
 answered an `--until` with the original's later commit and status 0, where any other folder is refused.

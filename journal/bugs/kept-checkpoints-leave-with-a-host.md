@@ -1,5 +1,7 @@
 # Kept checkpoints left with the hosts that had them
 
+*How files are copied and pruned has since been replaced by [one keeper of copies](../keeper.md).*
+
 **How it showed.** It was a stated limit: under `--keep-checkpoints`, a host handed over only the newest checkpoint.
 
 **Cause.** A plan named no checkpoint but its origin.

@@ -111,6 +111,9 @@ impl Keeper {
             self.compared = Some(presence);
         }
         self.lanes.retain(|_, lane| lane.ordered.is_some() || !lane.queue.is_empty());
+        if self.lanes.is_empty() && self.failed.is_empty() {
+            self.tries = 0;
+        }
         let is_awaited = |purpose: Purpose| {
             purpose.is_vital() || purpose == Purpose::Spare && cx.now < self.awaits_spares_until
         };

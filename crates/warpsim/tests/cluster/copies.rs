@@ -42,11 +42,14 @@ fn a_kept_checkpoint_outlives_the_loss_of_one_disk_after_another() {
     let pieces = whole(pieces_in(&site.disk(0))).into_iter().filter(|name| name.ends_with("-0")).collect();
     assert!(!files.is_empty());
     // The kept ones are looked after though the run goes on without the flag.
+    site.cut_power();
     site.flags.clear();
+    site.start_all();
     for host in 0..HOSTS {
         site.destroy(host);
         site.start(host);
         await_copies(&mut site, &files, &pieces);
+        site.await_commit();
     }
     site.finish();
     assert!(!site.has_recomputed());
