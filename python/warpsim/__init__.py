@@ -1,6 +1,6 @@
 """warpsim from Python: a thin layer over the program. docs/python.md is the guide."""
 
-from .commands import Run, check, explain, report, run, saturate, sweep
+from .commands import Run, check, explain, report, run, saturate, sweep, trace
 from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
 from .scenario import Scenario
 
@@ -17,4 +17,5 @@ __all__ = [
     "run",
     "saturate",
     "sweep",
+    "trace",
 ]

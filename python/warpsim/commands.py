@@ -214,6 +214,12 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
     return Path(execute("report", ["--", *map(str, folders)])["page"])
 
 
+def trace(run: StrPath, out: StrPath = "trace.json", *, ranks: Iterable[int] = ()) -> Path:
+    """Writes what the ranks of a run's jobs did as a file for Perfetto, and returns its path."""
+    execute("trace", [f"--out={Path(out).absolute()}", *(f"--ranks={rank}" for rank in ranks), "--", str(Path(run))])
+    return Path(out)
+
+
 def _warn_if_past(run: Run, options: Sequence[str]) -> None:
     """A run does not go back, so a folder that has been further than `--until` keeps its later figures."""
     for option in options:

@@ -16,6 +16,7 @@ mod inventory;
 mod network;
 mod packing;
 mod page;
+mod perfetto;
 mod run;
 mod settings;
 mod sweep;
@@ -28,6 +29,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use crate::packing::Dictionary;
+pub use crate::perfetto::Trace;
 use crate::run::{Run, Source};
 pub use crate::run::{Snapshot, TakeSnapshot};
 use crate::sweep::Sweep;

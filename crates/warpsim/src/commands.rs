@@ -41,6 +41,8 @@ pub(crate) enum Command {
         #[arg(required = true, value_name = "DIR")]
         folders: Vec<PathBuf>,
     },
+    /// Write what the ranks of a run's jobs did, as a file for Perfetto
+    Trace(crate::trace::Arguments),
     /// Say which links delayed a run's messages, or what led to its impossible state
     Explain(crate::explain::Arguments),
     /// Replay a run on one core, and compare its checkpoints, result and tables

@@ -17,6 +17,7 @@ mod run;
 mod sequential;
 mod tiny_run;
 #[cfg(feature = "network")]
+mod trace;
 mod traced_replay;
 mod verify;
 
@@ -97,6 +98,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),
+        Command::Trace(arguments) => trace::command(&arguments),
         Command::Agent => sweep::remote::serve(),
         Command::NameBuild => launch::answer_query(),
         Command::Worker => work(models),

@@ -52,6 +52,14 @@ pub struct HostCosts {
     /// The operations that an endpoint computes each second, as a bare number such as `4e14`, or `inf` if computing
     /// is to take no time. Training and inference need it, and so do Chakra nodes that have `num_ops` and no duration.
     pub flops: Option<f64>,
+    /// x
+    pub attention_flops: Option<f64>,
+    /// x
+    pub memory: Option<Bytes>,
+    /// x
+    pub memory_bandwidth: Option<Bandwidth>,
+    /// x
+    pub overlap_cost: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]

@@ -102,9 +102,54 @@ pub enum Activity {
     Collective,
     /// It waits for another rank's message.
     Receive,
+    /// In training, it computes a forward pass.
+    Forward,
+    /// It computes both gradients.
+    Backward,
+    /// It computes the gradient of a layer's input alone.
+    InputGradient,
+    /// It computes that of the weights.
+    WeightGradient,
+    /// It updates the weights.
+    Optimiser,
+    /// It computes for longer, since it has communicated meanwhile.
+    Slowed,
+    /// It takes part in a collective of its tensor group.
+    Tensor,
+    /// Likewise in its context group.
+    Context,
+    /// It routes tokens to experts, or back.
+    Expert,
+    /// It gathers weights, or reduces gradients.
+    Data,
 }
 
 impl Activity {
     #[doc(hidden)]
     pub const NAMES: &[&str] = &["compute", "collective", "receive"];
+    #[doc(hidden)]
+    pub const TASKS: &[&str] = &[
+        "compute",
+        "collective",
+        "receive",
+        "forward",
+        "backward",
+        "input-gradient",
+        "weight-gradient",
+        "optimiser",
+        "slowed",
+        "tensor",
+        "context",
+        "expert",
+        "data",
+    ];
+
+    /// Which of the first three it is a kind of.
+    pub fn broadly(self) -> Self {
+        match self {
+            Self::Receive => Self::Receive,
+            Self::Collective | Self::Tensor | Self::Context | Self::Expert | Self::Data => Self::Collective,
+            _ => Self::Compute,
+        }
+    }
 }

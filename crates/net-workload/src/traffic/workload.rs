@@ -82,6 +82,11 @@ pub trait Workload: Send + Sync {
         Vec::new()
     }
 
+    /// Lines about it for `warpsim check`.
+    fn describe(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Whether it wants to hear of the messages that arrive. If so, each must go to an endpoint that takes part.
     fn reacts(&self) -> bool {
         true

@@ -277,7 +277,8 @@ impl FromScenario for Network {
         ];
         let flit = Bytes(self.router.credit_unit.into());
         let wormhole = self.router.is_wormhole.then(|| format!("wormhole switching, with flits of {flit}"));
-        lines.into_iter().chain(wormhole).chain(describe_cost(self)).collect()
+        let jobs = self.traffic.iter().flat_map(|pattern| pattern.describe());
+        lines.into_iter().chain(wormhole).chain(jobs).chain(describe_cost(self)).collect()
     }
 
     fn inventory(&self) -> Option<Value> {

@@ -94,7 +94,8 @@ pub fn record_of<S>(
 #[cold]
 pub fn record_activity<S>(observation: Observation, network: &Network, output: &mut Output<S>) {
     let Observation::Activity { entry, rank, activity, since, until } = observation else { return };
-    let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), Cell(activity as u64)];
+    let [broad, task] = [activity.broadly(), activity].map(|it| Cell(it as u64));
+    let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), broad, task];
     let table = MESSAGES.0 + usize::from(network.recording.messages) + usize::from(network.recording.events);
     record_of(Some(entry), TableId(table), &row, network, output);
 }

@@ -103,8 +103,11 @@ pub fn tables(network: &Network) -> Vec<Table> {
         ));
     }
     if network.traffic.iter().any(|pattern| pattern.has_timeline()) {
-        let columns =
-            [integers(&["traffic", "rank", "from_ps", "to_ps"]), label("activity", Activity::NAMES)];
+        let columns = [
+            integers(&["traffic", "rank", "from_ps", "to_ps"]),
+            label("activity", Activity::NAMES),
+            label("task", Activity::TASKS),
+        ];
         tables.push(table("timeline", &columns));
     }
     if !network.probes.is_empty() {

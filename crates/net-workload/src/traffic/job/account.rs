@@ -5,7 +5,7 @@ use serde_json::json;
 use warpsim_model::{Portable, Summary, Time};
 
 use super::program::Task;
-use crate::rounding::roughly;
+use super::split::Split;
 use crate::traffic::tally::{Tally, Totals};
 
 /// One rank's finished tasks.
@@ -84,34 +84,37 @@ pub fn summarise(
     totals: &Totals,
     Extent { ranks, iterations, .. }: Extent,
     label: &str,
+    divide: impl FnOnce(&mut Split),
 ) -> (Summary, Option<Time>) {
     let sum = |figure: Figure| totals.sums.get(&(figure as u8)).copied().unwrap_or(0);
     let (unfinished, iterations) = (sum(Figure::UnfinishedRanks), u64::from(iterations.max(1)));
     let [end, beginning] = [END, BEGINNING].map(|it| totals.maxima.get(&it).copied().unwrap_or(0));
     let iteration = end.saturating_sub(!beginning) / iterations;
     let computed = (u128::from(sum(Figure::ComputedHigh)) << 32) + u128::from(sum(Figure::ComputedLow));
-    let exposed = iteration - (computed / u128::from(ranks) / u128::from(iterations)) as u64;
-    let time = |time: u64| json!((unfinished == 0).then_some(time));
+    let computing = (computed / u128::from(ranks) / u128::from(iterations)) as u64;
+    let mut split = (unfinished == 0).then_some(Split { iteration, computing, bubble: 0, by_kind: None });
+    split.as_mut().map(divide);
     let json = [
         ("collectives", json!(sum(Figure::Collectives))),
-        ("iteration_time_ps", time(iteration)),
-        ("exposed_communication_ps", time(exposed)),
         ("ranks", json!(ranks)),
         ("unfinished_ranks", json!(unfinished)),
         ("collective_bytes", json!(sum(Figure::CollectiveBytes))),
         ("sends", json!(sum(Figure::Sends))),
         ("send_bytes", json!(sum(Figure::SendBytes))),
     ];
-    let text = match unfinished {
-        0 => format!(
-            "iteration        {}, of which {} is exposed communication ({label})",
-            roughly(iteration as f64),
-            roughly(exposed as f64)
-        ),
-        _ => format!("UNFINISHED: {unfinished} of the {ranks} ranks of {label} wait for ever"),
+    let text = match split {
+        Some(split) => split.text(label),
+        None => format!("UNFINISHED: {unfinished} of the {ranks} ranks of {label} wait for ever"),
     };
     (
-        Summary { json: json.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(), text },
+        Summary {
+            json: json
+                .into_iter()
+                .map(|(key, value)| (key.to_owned(), value))
+                .chain(Split::json(split))
+                .collect(),
+            text,
+        },
         (unfinished == 0).then_some(Time(iteration)),
     )
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Random, Warning};
 
 use super::account::{self, Extent};
+use super::description;
 use super::groups::Groups;
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
@@ -30,6 +31,8 @@ pub struct Job<P> {
     slices: Slices,
     extent: Extent,
     volume: Volume,
+    /// Those of the entry's `endpoints` that have no rank.
+    idle: u32,
     pub(super) label: String,
 }
 
@@ -61,6 +64,7 @@ impl<P: Program> Job<P> {
             slices: Slices::new(entry),
             extent: Extent { start: entry.start, ranks, iterations },
             volume,
+            idle: entry.scope.selections[0].count.saturating_sub(ranks),
             label: entry.label(),
         }
     }
@@ -159,7 +163,10 @@ impl<P: Program> Pattern for Job<P> {
     }
 
     fn finish(&self, ranks: &Self::State, tally: &mut Tally) {
-        ranks.iter().for_each(|rank| rank.account.close(rank.has_finished(), tally));
+        for rank in ranks.iter() {
+            rank.account.close(rank.has_finished(), tally);
+            self.program.close(rank.progress(), tally);
+        }
     }
 }
 
@@ -204,12 +211,19 @@ impl<P: Program> Workload for Job<P> {
         self.program.warnings()
     }
 
+    fn describe(&self) -> Vec<String> {
+        let ranks = format!("{} ranks, and {} of its endpoints idle", self.extent.ranks, self.idle);
+        let lines = [vec![ranks], self.program.describe(), description::algorithms(&self.program)].concat();
+        lines.into_iter().map(|line| format!("{}: {line}", self.label)).collect()
+    }
+
     fn has_timeline(&self) -> bool {
         true
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {
-        let (mut summary, iteration) = account::summarise(totals, self.extent, &self.label);
+        let divide = |split: &mut _| self.program.divide(split, totals);
+        let (mut summary, iteration) = account::summarise(totals, self.extent, &self.label, divide);
         self.program.add_figures(iteration, &self.label, &mut summary);
         Some(Conclusion { summary, is_stuck: false })
     }

@@ -4,9 +4,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
+use super::split::Split;
 use crate::state::State;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::slots::LOCAL;
+use crate::traffic::tally::{Tally, Totals};
 
 /// The confirmation is a timer with the message's tag, which the sender so takes for a local message.
 pub const CONFIRMED: u32 = LOCAL;
@@ -67,6 +69,22 @@ pub trait Program: Send + Sync {
     /// See [`Workload::smallest_message`](crate::traffic::Workload::smallest_message).
     fn smallest_message(&self) -> Bytes {
         Bytes::ZERO
+    }
+
+    /// What the timeline shows for the task with this number, which is just finishing.
+    fn activity(&self, _progress: &Self::Progress, _number: u32, task: &Task) -> Option<Activity> {
+        task.activity()
+    }
+
+    /// Adds what a rank has measured by itself, at the end of the run.
+    fn close(&self, _progress: &Self::Progress, _tally: &mut Tally) {}
+
+    /// Finds the bubble in the time that its ranks do not compute, and what the rest is due to.
+    fn divide(&self, _split: &mut Split, _totals: &Totals) {}
+
+    /// What `warpsim check` says of it, besides its ranks and its algorithms.
+    fn describe(&self) -> Vec<String> {
+        Vec::new()
     }
 
     /// Adds what follows from the time of an iteration, which a job that did not finish lacks.

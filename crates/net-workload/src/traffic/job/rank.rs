@@ -426,7 +426,10 @@ impl<P: Program> Turn<'_, P> {
         }
         self.rank.unfinished -= 1;
         self.rank.account.add(&task, now);
-        if let Some(activity) = task.activity().filter(|_| self.is_shown && since < now) {
+        if self.is_shown
+            && since < now
+            && let Some(activity) = self.program.activity(&self.rank.progress, id, &task)
+        {
             self.host.record_activity(self.rank.number, activity, since);
         }
         self.program.finish(self.rank.number, &mut self.rank.progress, id);

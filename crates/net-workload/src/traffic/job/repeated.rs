@@ -45,7 +45,7 @@ pub struct GroupKeys {
     group_size: Option<u64>,
     /// How often it is done. Default: `1`.
     iterations: Option<u64>,
-    /// The pause between iterations. Default: `"0ns"`.
+    /// How long a rank computes in each iteration, after its collective. Default: `"0ns"`.
     #[serde(default)]
     compute: Time,
 }
@@ -62,7 +62,7 @@ pub struct Repeated {
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Progress {
-    /// Collectives, and the pauses between them.
+    /// Collectives, and the computing after each.
     finished_tasks: u64,
     is_busy: bool,
 }
@@ -163,7 +163,7 @@ impl Program for Repeated {
 
     fn next(&self, rank: u32, progress: &mut Progress) -> Option<(u32, Task)> {
         let done = progress.finished_tasks;
-        if progress.is_busy || done + 1 >= 2 * u64::from(self.iterations) {
+        if progress.is_busy || done >= 2 * u64::from(self.iterations) {
             return None;
         }
         progress.is_busy = true;
@@ -179,7 +179,7 @@ impl Program for Repeated {
     }
 
     fn iterations_done(&self, progress: &Progress) -> Option<u64> {
-        Some(progress.finished_tasks.div_ceil(2))
+        Some(progress.finished_tasks / 2)
     }
 
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {

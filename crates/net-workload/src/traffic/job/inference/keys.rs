@@ -108,6 +108,9 @@ impl ServingKeys {
         if parallel.data.take().is_some() {
             entry.ignore("parallel.data", "there are as many instances as the endpoints hold");
         }
+        if parallel.sequence.is_some() {
+            entry.ignore("parallel.sequence", "only training splits a sequence");
+        }
         if parallel.context.is_some_and(|ranks| ranks != 1) {
             return Err(keys.invalid(
                 "parallel.context",

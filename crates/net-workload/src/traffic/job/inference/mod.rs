@@ -126,6 +126,10 @@ impl Workload for Inference {
         self.job.footprint()
     }
 
+    fn describe(&self) -> Vec<String> {
+        self.job.describe()
+    }
+
     fn has_timeline(&self) -> bool {
         true
     }

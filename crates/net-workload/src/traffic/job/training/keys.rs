@@ -1,25 +1,32 @@
-//! The keys of a training job, and the work that follows from them.
+//! The keys of a training job, and the job that follows from them.
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Bytes, Invalid};
+use warpsim_model::{Bytes, Invalid, Warning};
 
-use super::schedule::Schedule;
-use super::{Sharding, Stragglers, TAGS, Training, Work};
+use super::computing::{Computing, Work};
+use super::dispatch::Dispatch;
+use super::layer::{Communication, Layer, Parts};
+use super::recipe::{Attention, Overlap, Precision, Recipe, Recompute, Sharding};
+use super::schedule::{self, Order, Phase};
+use super::stage::Stage;
+use super::{Stragglers, Training, placement};
 use crate::scenario::key_set::Both;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Algorithm;
-use crate::traffic::job::collective::Operation::{Allgather, Allreduce, Alltoall, ReduceScatter};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
-use crate::traffic::job::transformer::experts::{self, Way};
-use crate::traffic::job::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
-use crate::traffic::job::transformer::grid::{Grid, share};
+use crate::traffic::job::transformer::experts;
+use crate::traffic::job::transformer::grid::Kind::{Context, Data, Expert, Pipeline, Tensor};
+use crate::traffic::job::transformer::grid::{Grid, Parallel, share};
 use crate::traffic::job::transformer::presets::Preset;
-use crate::traffic::job::transformer::{self, ModelKeys, Transformer, bytes};
+use crate::traffic::job::transformer::{self, ModelKeys, Transformer};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::shuffle::Shuffle;
+
+/// The forward passes of an iteration, over all virtual stages. The schedule lists each.
+const MOST_PASSES: u64 = 1 << 22;
 
 #[derive(Default, Deserialize, JsonSchema)]
 pub struct TrainingKeys {
@@ -29,10 +36,24 @@ pub struct TrainingKeys {
     batch: Option<u64>,
     /// The sequences that go through the pipeline together. Default: `1`.
     micro_batch: Option<u64>,
+    /// The tokens that the output layer chooses among. Default: 0, for no such layer, or the `preset`'s in proportion to `layers`.
+    vocabulary: Option<u64>,
+    /// The order of each stage's passes. Default: `"1f1b"`, or the `preset`'s where that suits the pipeline.
+    schedule: Option<Order>,
     /// The virtual stages of each rank. More of them shorten the pipeline's bubble, and send more. Default: `1`.
     interleave: Option<u64>,
     /// What the replicas hold only a share of. Default: `"none"`.
     sharding: Option<Sharding>,
+    /// That of the layers' matrix products. `element` overrides the sizes that follow from it. Default: `"bf16"`.
+    precision: Option<Precision>,
+    /// What a backward pass computes again. Default: `"none"`.
+    recompute: Option<Recompute>,
+    /// The kernel that computes it. Default: `"fused"`.
+    attention: Option<Attention>,
+    /// The communication that runs beside computing. Default: `["data"]`.
+    overlap: Option<Vec<Overlap>>,
+    /// A token's experts are in so many servers at most. Default: any number.
+    servers_per_token: Option<u64>,
     /// The size of an element of a gradient. Default: that of `element`.
     gradient_element: Option<Bytes>,
     /// How often it is done. Default: `1`.
@@ -47,145 +68,238 @@ pub fn job(
 ) -> Result<Job<Training>, Invalid> {
     let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
     let preset: TrainingKeys = shape.preset.map(Preset::training).unwrap_or_default();
-    let grid = grid(&shape, &model, entry)?;
+    let parallel =
+        shape.parallel.or(shape.preset.map(Preset::training::<ModelKeys>).unwrap_or_default().parallel);
+    let mut grid = grid(&parallel, shape.preset.is_some(), &model, entry)?;
     let micro_batch = keys.count("micro_batch", given.micro_batch.unwrap_or(1))?;
-    let schedule = given.schedule(&preset, micro_batch, &model, &grid, keys)?;
     let sequence = f64::from(keys.count("sequence", given.sequence.or(preset.sequence))?);
-    let gradient = given.gradient_element.or(preset.gradient_element).unwrap_or(model.element);
-    let gradient = transformer::element(keys, "gradient_element", gradient)?;
-    let sharding = given.sharding.or(preset.sharding).unwrap_or(Sharding::None);
+    let tokens = f64::from(micro_batch) * sequence / f64::from(grid.degree(Context));
+    let recipe = given.recipe(&preset, &shape, &model, &parallel, [sequence, tokens], keys)?;
+    let is_paired = recipe.overlaps(Overlap::Expert) && grid.degree(Expert) > 1;
+    let pipeline = given.pipeline(&preset, micro_batch, is_paired, &model, &grid, keys)?;
     let iterations = keys.repeats("iterations", given.iterations.unwrap_or(1))?;
     let stragglers = given.stragglers.unwrap_or(Stragglers { count: 0, slowdown: 1.0 });
     keys.within("stragglers.count", stragglers.count, 0..=grid.ranks.into())?;
     keys.within("stragglers.slowdown", stragglers.slowdown, 1.0..=1000.0)?;
     choice::check_servers(shape.algorithm, entry)?;
     entry.require_flops()?;
+    let order = Shuffle::new(grid.ranks, &mut entry.random);
+    let loads = experts::loads(&model, grid.degree(Expert), &mut entry.random);
 
-    let collective = |operation, vector: Bytes, kinds: &[Kind], way: Option<Way>| {
-        let axis =
-            Some(grid.axis(kinds)).filter(|&axis| grid.group_size(axis) > 1 && vector > Bytes::ZERO)?;
+    // The library's own all-to-alls know nothing of tokens, so they carry a copy for each expert.
+    let plain =
+        shape.algorithm.filter(|it| matches!(it, Algorithm::Direct | Algorithm::Pairwise | Algorithm::Bruck));
+    let has_scale_up = entry.servers().scale_up.is_some();
+    let dispatch = match plain {
+        Some(_) => Dispatch::by_experts(&model, &loads),
+        None => {
+            let layout = Layout::new(grid.groups(grid.axis(&[Expert]), grid.ranks), entry);
+            Dispatch::by_servers(&model, &loads, &layout, has_scale_up, recipe.servers_per_token)
+        }
+    };
+    if given.servers_per_token.is_some() && (plain.is_some() || !has_scale_up || grid.degree(Expert) == 1) {
+        entry.ignore("servers_per_token", "no tokens go to experts by way of `servers.scale_up`");
+    }
+
+    let dispatch_axes = grid.split(Expert, dispatch.per_server);
+    let replica_axes = [&[Context, Expert, Data][..], &[Context, Data]].map(|kinds| grid.axis(kinds));
+    let (host, computing) = (entry.host_costs(), Computing::new(&model, &recipe, &grid, entry.host_costs()));
+    let parts = Parts {
+        model: &model,
+        recipe: &recipe,
+        grid: &grid,
+        computing: &computing,
+        dispatch: &dispatch,
+        dispatch_axes,
+        replica_axes: replica_axes
+            .map(|it| if pipeline.order == Order::Dualpipe { it.mirrored() } else { it }),
+        choose: &|operation, vector, axis, algorithm| {
+            let layout = Layout::new(grid.groups(axis, grid.ranks), entry);
+            choice::preferring(algorithm.or(shape.algorithm), operation, vector, &layout, entry)
+        },
         // Only a direct exchange has a message for each pair of ranks, whose size can then be its own.
-        let wanted = way.map(|_| Algorithm::Direct).or(shape.algorithm);
-        let layout = Layout::new(grid.groups(axis, grid.ranks), entry);
-        Some(Work::Collective(choice::preferring(wanted, operation, vector, &layout, entry), axis, way))
+        dispatch_algorithm: plain.filter(|_| model.skew == 0.0).unwrap_or(Algorithm::Direct),
     };
-    let [t, c, e] = [Tensor, Context, Expert].map(|kind| f64::from(grid.degree(kind)));
-    let tokens = f64::from(micro_batch) * sequence / c;
-    let operations = [
-        model.attention(tokens, tokens * sequence),
-        model.feed_forward(tokens, 0.0),
-        model.feed_forward(0.0, tokens),
-    ];
-    let [attention, own, routed] = operations.map(|operations| entry.host_costs().computing(operations / t));
-    // The scores are too many to keep, so a backward pass computes them again, as FlashAttention does. All its work is doubled.
-    let scores = entry.host_costs().computing(model.scores(tokens * sequence) / t);
-    let [attention, attention_back] =
-        [attention, attention + scores / 2.0].map(|own| Some(Work::Compute { own, routed: 0.0 }));
-    let feed_forward = Some(Work::Compute { own, routed });
-    let sum = collective(Allreduce, model.bytes(tokens * model.hidden), &[Tensor], None);
-    let routed = model.bytes(tokens * model.experts_per_token * model.hidden / t);
-    let [there, back] = [Way::ToExperts, Way::Back]
-        .map(|way| collective(Alltoall, routed, &[Expert], (model.skew > 0.0).then_some(way)));
-    let [gather, scatter] = [Allgather, ReduceScatter]
-        .map(|it| collective(it, model.bytes(c * tokens * model.kv_width / t), &[Context], None));
-    let of_weights = |operation, element| {
-        let shared = bytes((model.attention_weights + model.dense_weights) / t, element);
-        let of_experts = bytes(f64::from(model.experts) / e * model.expert_weights / t, element);
-        present(&[
-            collective(operation, shared, &[Context, Expert, Data], None),
-            collective(operation, of_experts, &[Context, Data], None),
-        ])
-    };
-    let is_sharded = sharding != Sharding::None;
-    let micro_batches = f64::from(schedule.micro_batches) * c * e * f64::from(grid.degree(Data));
-    let training = Training {
-        forward: present(&[gather, attention, sum, there, feed_forward, back, sum]),
-        backward: present(&[there, feed_forward, back, sum, gather, attention_back, scatter, sum]),
-        gathers: if is_sharded { of_weights(Allgather, model.element) } else { Vec::new() },
-        reductions: of_weights(if is_sharded { ReduceScatter } else { Allreduce }, gradient),
-        activation_slice: model.bytes(tokens * model.hidden / t),
-        order: Shuffle::new(grid.ranks, &mut entry.random),
-        loads: experts::loads(&model, grid.degree(Expert), &mut entry.random),
-        tokens: micro_batches * tokens,
-        operations: 3.0 * micro_batches * f64::from(model.layers) * operations.iter().sum::<f64>(),
+    let replicas = f64::from(grid.degree(Context) * grid.degree(Expert) * grid.degree(Data));
+    let all_tokens = f64::from(pipeline.micro_batches) * replicas * tokens;
+    let mut training = Training {
+        layer: Layer::new(&parts),
+        stages: (0..pipeline.stages).map(|stage| Stage::new(stage, &pipeline, &parts)).collect(),
+        sharding: recipe.sharding,
+        overlaps_data: recipe.overlaps(Overlap::Data),
+        overlap_cost: host.overlap_cost,
+        activation_slice: model.bytes(tokens * model.hidden / f64::from(grid.degree(Tensor))),
+        tokens: all_tokens,
+        operations: all_tokens * computing.useful_operations,
+        has_memory_traffic: host.memory_bandwidth.is_some(),
+        warnings: placement::warnings(&grid, entry),
         grid,
-        schedule,
-        sharding,
+        pipeline,
+        dispatch,
         iterations,
+        loads,
+        order,
         stragglers,
     };
-    choice::ignore_unless_taken(shape.algorithm, training.collectives().map(|(it, _)| it.algorithm), entry);
+    training.warnings.extend(out_of_memory(&training, entry));
+    let by_servers = (plain.is_none() && training.grid.degree(Expert) > 1).then_some(Algorithm::Hierarchical);
+    let taken = training.layer.communications().map(|it| it.collective.algorithm).chain(by_servers);
+    choice::ignore_unless_taken(shape.algorithm, taken, entry);
     let ranks = training.grid.ranks;
-    let volume = estimate(&training, model.layers, entry)?.volume(ranks, ["hidden", "iterations"], entry)?;
+    let volume = estimate(&training, entry)?.volume(ranks, ["hidden", "iterations"], entry)?;
     Ok(Job::new(training, ranks, iterations, volume, entry))
 }
 
-fn present(works: &[Option<Work>]) -> Vec<Work> {
-    works.iter().flatten().copied().collect()
-}
-
-/// A preset has as many replicas as fit.
-fn grid(shape: &ModelKeys, model: &Transformer, entry: &Blueprint) -> Result<Grid, Invalid> {
-    let preset: ModelKeys = shape.preset.map(Preset::training).unwrap_or_default();
-    let (mut parallel, endpoints) = (shape.parallel.or(preset.parallel), entry.members.count);
-    if shape.preset.is_some() && parallel.data.is_none() {
-        parallel.data = Some((endpoints / model.split(&parallel, endpoints, entry.keys)?.ranks).into());
+/// It also places the ranks. A preset has as many replicas as then fit.
+fn grid(
+    parallel: &Parallel,
+    is_preset: bool,
+    model: &Transformer,
+    entry: &mut Blueprint,
+) -> Result<Grid, Invalid> {
+    let grid = model.split(parallel, entry.members.count, entry.keys)?;
+    placement::align(&grid, entry);
+    if !is_preset || parallel.data.is_some() {
+        return Ok(grid);
     }
-    model.split(&parallel, endpoints, entry.keys)
+    let mut parallel = parallel.clone();
+    parallel.data = Some((entry.members.count / grid.ranks).into());
+    model.split(&parallel, entry.members.count, entry.keys)
 }
 
 impl TrainingKeys {
-    fn schedule(
+    fn recipe(
+        &self,
+        preset: &Self,
+        shape: &ModelKeys,
+        model: &Transformer,
+        parallel: &Parallel,
+        [sequence, tokens]: [f64; 2],
+        keys: Keys,
+    ) -> Result<Recipe, Invalid> {
+        let vocabulary = match self.vocabulary {
+            Some(given) => f64::from(keys.repeats("vocabulary", given)?),
+            // A few layers that stand for the model have their share of its output layer.
+            None => preset.vocabulary.unwrap_or(0) as f64 * model.share_of_preset.min(1.0),
+        };
+        let precision = self.precision.or(preset.precision).unwrap_or(Precision::Bf16);
+        let gradient = self.gradient_element.or(preset.gradient_element).unwrap_or(model.element);
+        let servers_per_token = self.servers_per_token.or(preset.servers_per_token);
+        Ok(Recipe {
+            sequence,
+            tokens,
+            vocabulary,
+            precision,
+            recompute: self.recompute.unwrap_or(Recompute::None),
+            attention: self.attention.unwrap_or(Attention::Fused),
+            sharding: self.sharding.or(preset.sharding).unwrap_or(Sharding::None),
+            overlap: self.overlap.clone().or(preset.overlap.clone()).unwrap_or(vec![Overlap::Data]),
+            splits_sequence: parallel.sequence == Some(true),
+            servers_per_token: servers_per_token.map(|it| keys.count("servers_per_token", it)).transpose()?,
+            gradient_element: transformer::element(keys, "gradient_element", gradient)?,
+            input_element: if precision == Precision::Fp8 && shape.element.is_none() {
+                Bytes(1)
+            } else {
+                model.element
+            },
+        })
+    }
+
+    fn pipeline(
         &self,
         preset: &Self,
         micro_batch: u32,
+        is_paired: bool,
         model: &Transformer,
         grid: &Grid,
         keys: Keys,
-    ) -> Result<Schedule, Invalid> {
-        let stages = grid.degree(Pipeline);
-        let most = if stages > 1 { model.layers.div_ceil(stages).into() } else { 1 };
-        let interleave = self.interleave.unwrap_or(preset.interleave.unwrap_or(1).min(most));
+    ) -> Result<schedule::Pipeline, Invalid> {
+        let (layers, stages) = (model.layers, grid.degree(Pipeline));
+        let most = if stages > 1 { layers.div_ceil(stages).into() } else { 1 };
+        let usual =
+            preset.interleave.filter(|_| self.schedule.is_none_or(|it| it == Order::OneForwardOneBackward));
+        let interleave = self.interleave.unwrap_or(usual.unwrap_or(1).min(most));
         let interleave = keys.within("interleave", interleave, 1..=most)? as u32;
         let together = u64::from(micro_batch) * u64::from(grid.degree(Data) * grid.degree(Expert));
         let batch = self.batch.or(preset.batch.map(|batch| batch.next_multiple_of(together)));
-        // Each pass of an iteration has a tag of its own.
-        keys.within("batch", batch, 1..=together.saturating_mul((TAGS / interleave).into()))?;
+        keys.within(
+            "batch",
+            batch,
+            1..=together.saturating_mul((MOST_PASSES / u64::from(stages * interleave)).max(1)),
+        )?;
         let among = "`micro_batch` × `parallel.data` × `parallel.expert`";
         let micro_batches = share(keys, "batch", keys.count("batch", batch)?, together, among)?;
-        Ok(Schedule::new(model.layers, stages, interleave, micro_batches))
+
+        let obstacle = |order| {
+            match order {
+            Order::OneForwardOneBackward => None,
+            _ if interleave > 1 => Some(keys.invalid("interleave", "only \"1f1b\" interleaves", "leave it out")),
+            Order::Dualpipe if stages % 2 == 1 => Some(keys.invalid(
+                "parallel.pipeline",
+                format!("\"dualpipe\" pairs the stages, and there are {stages}"),
+                "use an even number, or another `schedule`",
+            )),
+            Order::Dualpipe if micro_batches % 2 == 1 || micro_batches < 2 * stages => Some(keys.invalid(
+                "batch",
+                format!("\"dualpipe\" needs an even number of micro-batches, and two for each stage. There are {micro_batches}"),
+                format!("use {}, or another `schedule`", together * u64::from(micro_batches.next_multiple_of(2).max(2 * stages))),
+            )),
+            _ => None,
+        }
+        };
+        let usual = preset.schedule.filter(|&order| obstacle(order).is_none());
+        let order = self.schedule.or(usual).unwrap_or(Order::OneForwardOneBackward);
+        obstacle(order).map_or(
+            Ok(schedule::Pipeline { order, layers, stages, interleave, micro_batches, is_paired }),
+            Err,
+        )
     }
 }
 
-fn estimate(training: &Training, layers: u32, entry: &Blueprint) -> Result<Estimate, Invalid> {
-    let Training { grid, schedule, forward, backward, gathers, reductions, stragglers, .. } = training;
-    let (mut estimate, m) = (Estimate::default(), f64::from(schedule.micro_batches));
-    let pipelines = f64::from(training.iterations) * f64::from(grid.ranks / schedule.stages);
-    let (gathered, reduced) = if training.sharding == Sharding::Full { (2.0 * m, m) } else { (1.0, 1.0) };
+fn out_of_memory(training: &Training, entry: &Blueprint) -> Option<Warning> {
+    let room = entry.host_costs().memory.filter(|&room| training.memory().total() > room)?;
+    let text = format!(
+        "The model of {} does not fit in a GPU's memory of {:.1} GB, so no real machine would train it in this time. It needs {}. \
+         Split it more, or use more `sharding` or `recompute`.",
+        entry.label(),
+        room.0 as f64 / 1e9,
+        training.describe_memory()
+    );
+    Some(Warning { code: "out_of_memory", text })
+}
+
+fn estimate(training: &Training, entry: &Blueprint) -> Result<Estimate, Invalid> {
+    let Training { grid, pipeline, layer, stragglers, .. } = training;
+    let (mut estimate, m) = (Estimate::default(), f64::from(pipeline.micro_batches));
+    let pipelines = f64::from(training.iterations) * f64::from(grid.ranks / pipeline.stages);
+    let layers = pipelines * f64::from(pipeline.layers);
     let busiest = training.loads.iter().copied().fold(1.0, f64::max);
-    for (works, times, effort) in
-        [(forward, m, 1.0), (backward, m, 2.0), (gathers, gathered, 0.0), (reductions, reduced, 0.0)]
-    {
-        let times = times * pipelines * f64::from(layers);
-        for work in works {
-            match *work {
-                Work::Compute { own, routed } => {
-                    let time = effort * (own + routed * busiest) * stragglers.slowdown;
-                    if time > LONGEST_DELAY.0 as f64 {
-                        let problem = "a layer of the training job would take over an hour";
-                        return Err(Invalid::new(
-                            "host.flops",
-                            problem,
-                            "raise it, or make the model smaller",
-                        ));
-                    }
-                    estimate.compute(times * time);
-                }
-                Work::Collective(it, ..) => estimate.collective(times / f64::from(it.ranks), &it, entry),
-            }
+    let time = |Work { own, routed }| (own + routed * busiest) * stragglers.slowdown;
+    let mut communicate = |times: f64, it: &Communication| {
+        estimate.collective(times / f64::from(it.collective.ranks), &it.collective, entry)
+    };
+    let copies = m / f64::from(pipeline.per_direction());
+    let (gathered, reduced) =
+        if training.sharding == Sharding::Full { (2.0 * m, m) } else { (copies, copies) };
+    layer.gathers.iter().for_each(|it| communicate(gathered * layers, it));
+    layer.reductions.iter().for_each(|it| communicate(reduced * layers, it));
+    let updates = training.stages.iter().map(|stage| (pipelines, Work { own: stage.update, routed: 0.0 }));
+    let mut works = Vec::from_iter(updates);
+    for phase in [Phase::Forward, Phase::Backward] {
+        works.extend(layer.output(phase).work.map(|work| (m * pipelines, work)));
+        for step in layer.steps(phase) {
+            step.communications.iter().flatten().for_each(|it| communicate(m * layers, it));
+            works.extend(step.work.map(|work| (m * layers, work)));
         }
     }
-    let sends = 2.0 * pipelines * m * f64::from(schedule.virtual_stages() - 1);
+    for (times, work) in works {
+        if time(work) > LONGEST_DELAY.0 as f64 {
+            let problem = "a layer of the training job would take over an hour";
+            return Err(Invalid::new("host.flops", problem, "raise it, or make the model smaller"));
+        }
+        estimate.compute(times * time(work));
+    }
+    let sends = 2.0 * pipelines * m * f64::from(pipeline.virtual_stages() - 1);
     estimate.messages(sends, training.activation_slice, false, entry);
     Ok(estimate)
 }

@@ -1,8 +1,10 @@
 //! The ranks of a transformer, as a grid with a dimension for each kind of parallelism.
 
+use std::fmt;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::Invalid;
+use warpsim_model::{Invalid, Portable};
 
 use crate::scenario::keys::Keys;
 use crate::traffic::job::choice::quoted;
@@ -22,12 +24,15 @@ pub struct Parallel {
     pub data: Option<u64>,
     /// The ranks that share each layer's experts. They also share the batch. Default: `1`.
     expert: Option<u64>,
+    /// Whether, in training, a tensor group shares the tokens between its products. Each of its allreduces is then an
+    /// all-gather and a reduce-scatter. Default: `false`.
+    pub sequence: Option<bool>,
     /// The kinds, from the one that varies fastest among ranks. Those that it leaves out follow.
     /// Default: `["tensor", "context", "expert", "data", "pipeline"]`.
     order: Option<Vec<Kind>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema, Portable)]
 #[serde(rename_all = "kebab-case")]
 #[schemars(rename = "Parallelism")]
 pub enum Kind {
@@ -43,7 +48,14 @@ pub enum Kind {
     Pipeline,
 }
 
-const KINDS: [Kind; 5] = [Kind::Tensor, Kind::Context, Kind::Expert, Kind::Data, Kind::Pipeline];
+pub const KINDS: [Kind; 5] = [Kind::Tensor, Kind::Context, Kind::Expert, Kind::Data, Kind::Pipeline];
+
+impl Kind {
+    /// As a scenario spells it.
+    pub fn name(self) -> &'static str {
+        ["tensor", "context", "expert", "data", "pipeline"][self as usize]
+    }
+}
 
 impl Parallel {
     /// With a preset's values where it has none.
@@ -54,6 +66,7 @@ impl Parallel {
             pipeline: self.pipeline.or(preset.pipeline),
             data: self.data.or(preset.data),
             expert: self.expert.or(preset.expert),
+            sequence: self.sequence.or(preset.sequence),
             order: self.order.clone().or(preset.order),
         }
     }
@@ -61,7 +74,7 @@ impl Parallel {
 
 pub struct Grid {
     pub ranks: u32,
-    /// From the one that varies fastest.
+    /// From the one that varies fastest. The parts of one that was [split](Self::split) follow.
     dimensions: Vec<Dimension>,
     /// Which of them each kind has.
     places: [usize; 5],
@@ -70,6 +83,26 @@ pub struct Grid {
 /// One way in which ranks are grouped. It has a bit for each dimension in which a group's ranks differ.
 #[derive(Clone, Copy)]
 pub struct Axis(u32);
+
+/// The bit of an axis whose groups also take in the stages that are as far from the other end of the pipeline.
+const MIRRORED: u32 = 1 << 31;
+
+impl Axis {
+    pub fn mirrored(self) -> Self {
+        Self(self.0 | MIRRORED)
+    }
+}
+
+impl fmt::Display for Grid {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut kinds = KINDS;
+        kinds.sort_by_key(|&kind| self.places[kind as usize]);
+        let shown = kinds.into_iter().filter(|&kind| self.degree(kind) > 1 || kind == Kind::Data);
+        f.write_str(
+            &Vec::from_iter(shown.map(|kind| format!("{} {}", kind.name(), self.degree(kind)))).join(" × "),
+        )
+    }
+}
 
 impl Grid {
     pub fn new(
@@ -134,6 +167,32 @@ impl Grid {
         self.dimensions[self.places[kind as usize]].ahead(rank, places)
     }
 
+    /// The rank that differs from another only in having this place in a kind.
+    pub fn moved(&self, kind: Kind, rank: u32, place: u32) -> u32 {
+        self.ahead(kind, rank, self.degree(kind) + place - self.place(kind, rank))
+    }
+
+    /// The fewest consecutive ranks that have a whole group of a kind.
+    pub fn span(&self, kind: Kind) -> u32 {
+        let Dimension { ranks, stride } = self.dimensions[self.places[kind as usize]];
+        if ranks > 1 { ranks * stride } else { 1 }
+    }
+
+    /// Cuts a kind's groups into runs of so many. It returns the axis across the runs, and that within each.
+    pub fn split(&mut self, kind: Kind, run: u32) -> [Axis; 2] {
+        let Dimension { ranks, stride } = self.dimensions[self.places[kind as usize]];
+        [Dimension { ranks: ranks / run, stride: stride * run }, Dimension { ranks: run, stride }].map(
+            |part| {
+                self.dimensions.push(part);
+                Axis(1 << (self.dimensions.len() - 1))
+            },
+        )
+    }
+
+    fn mirror(&self, rank: u32) -> u32 {
+        self.moved(Kind::Pipeline, rank, self.degree(Kind::Pipeline) - 1 - self.place(Kind::Pipeline, rank))
+    }
+
     pub fn axis(&self, kinds: &[Kind]) -> Axis {
         Axis(
             kinds
@@ -153,7 +212,7 @@ impl Grid {
     }
 
     pub fn group_size(&self, axis: Axis) -> u32 {
-        self.dimensions_of(axis).map(|dimension| dimension.ranks).product()
+        self.dimensions_of(axis).map(|dimension| dimension.ranks).product::<u32>() << (axis.0 / MIRRORED)
     }
 
     /// The group of a rank, and its place there.
@@ -163,6 +222,9 @@ impl Grid {
             let own = rank / stride % ranks;
             (first, place, size) = (first - own * stride, place + own * size, size * ranks);
         }
+        if axis.0 >= MIRRORED && self.mirror(first) < first {
+            (first, place) = (self.mirror(first), place + size);
+        }
         (Group { first, stride: axis.0 }, place)
     }
 
@@ -171,7 +233,7 @@ impl Grid {
         for Dimension { ranks, stride } in self.dimensions_of(Axis(group.stride)) {
             (rank, place) = (rank + place % ranks * stride, place / ranks);
         }
-        rank
+        if place == 0 { rank } else { self.mirror(rank) }
     }
 
     /// The ranks of each group, among so many ranks. They may be those of several grids in a row.

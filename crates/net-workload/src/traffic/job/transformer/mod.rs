@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
-use self::grid::{Grid, Parallel};
+use self::grid::{Grid, Kind, Parallel};
 use self::presets::Preset;
 use super::collective::Algorithm;
 use crate::scenario::keys::Keys;
@@ -29,9 +29,13 @@ pub struct ModelKeys {
     heads: Option<u64>,
     /// The heads of keys and values, which the `heads` share. Default: as many as those.
     kv_heads: Option<u64>,
-    /// The elements of keys and values for a token in a layer, if they are compressed. Default: 2 × `hidden` × `kv_heads` / `heads`.
+    /// The elements of a token's queries in all heads together, so a pair of tokens costs four times as many operations.
+    /// Default: `hidden`.
+    attention_width: Option<u64>,
+    /// The elements of keys and values for a token in a layer, if they are compressed.
+    /// Default: 2 × `attention_width` × `kv_heads` / `heads`.
     kv_width: Option<u64>,
-    /// The weights of a layer's attention. Default: `hidden` × (2 × `hidden` + `kv_width`).
+    /// The weights of a layer's attention. Default: `hidden` × (2 × `attention_width` + `kv_width`).
     attention_weights: Option<u64>,
     /// The feed-forward blocks in each layer of a mixture of experts. Default: `1`.
     experts: Option<u64>,
@@ -42,7 +46,7 @@ pub struct ModelKeys {
     /// The i-th most popular expert gets tokens in proportion to 1 / i to this power. Default: `0`.
     expert_skew: Option<f64>,
     /// The size of a weight, or of an element of an activation. Default: `"2B"`.
-    element: Option<Bytes>,
+    pub element: Option<Bytes>,
     /// How it is split among ranks.
     #[serde(default)]
     pub parallel: Parallel,
@@ -56,18 +60,24 @@ pub struct Transformer {
     pub hidden: f64,
     pub kv_width: f64,
     pub attention_weights: f64,
-    /// The elements of a token's queries and of its values, in all heads together.
-    heads_width: [f64; 2],
+    attention_width: f64,
+    pub heads: f64,
     /// Of the feed-forward blocks that every token goes through.
     pub dense_weights: f64,
+    pub dense_width: f64,
     /// Of one expert that tokens are routed to. A dense model has none.
     pub expert_weights: f64,
+    pub expert_width: f64,
     pub experts: u32,
     pub experts_per_token: f64,
     pub skew: f64,
     pub element: Bytes,
+    /// Its layers over those of its preset, if it has one.
+    pub share_of_preset: f64,
 }
 
+/// The elements of a head, in a model that does not give its `heads`.
+const USUAL_HEAD: f64 = 128.0;
 /// More than any model has, and few enough to list.
 const MOST_EXPERTS: u64 = 1 << 20;
 
@@ -88,26 +98,32 @@ impl Transformer {
             None => 1.0,
         };
         // A preset's compressed attention gives way to keys that describe another.
-        let kv_width = given.kv_width.or(preset.kv_width.filter(|_| given.kv_heads.is_none()));
-        let kv_width = size("kv_width", kv_width, 2.0 * hidden * kv_share)?;
-        let attention = preset.attention_weights.filter(|_| given.kv_heads.is_none());
         let head = given.preset.and_then(Preset::head_width).filter(|_| given.kv_heads.is_none());
-        let heads_width =
-            head.map(|head| size("heads", value(|it| it.heads), 1.0).map(|heads| head.map(|it| heads * it)));
+        let heads = size("heads", value(|it| it.heads), hidden / USUAL_HEAD)?;
+        let width = size("attention_width", given.attention_width, head.map_or(hidden, |head| heads * head))?;
+        let kv_width = given.kv_width.or(preset.kv_width.filter(|_| given.kv_heads.is_none()));
+        let kv_width = size("kv_width", kv_width, 2.0 * width * kv_share)?;
+        let attention = preset.attention_weights.filter(|_| given.kv_heads.is_none());
         let attention = given.attention_weights.or(attention);
         let matrices = if given.gated.or(preset.gated) == Some(true) { 3.0 } else { 2.0 };
-        let block = matrices * hidden * size("feed_forward", value(|it| it.feed_forward), 4.0 * hidden)?;
+        let block = size("feed_forward", value(|it| it.feed_forward), 4.0 * hidden)?;
         let experts = keys.within("experts", value(|it| it.experts).unwrap_or(1), 1..=MOST_EXPERTS)?;
         let shared = keys.repeats("shared_experts", value(|it| it.shared_experts).unwrap_or(0))?;
         let per_token = value(|it| it.experts_per_token).unwrap_or(experts.min(2));
+        let (dense_width, expert_width) =
+            (block * (f64::from(shared) + f64::from(experts == 1)), block * f64::from(experts > 1));
         Ok(Self {
+            share_of_preset: f64::from(layers) / preset.layers.unwrap_or(layers.into()) as f64,
             layers,
             hidden,
             kv_width,
-            attention_weights: size("attention_weights", attention, hidden * (2.0 * hidden + kv_width))?,
-            heads_width: heads_width.unwrap_or(Ok([hidden; 2]))?,
-            dense_weights: block * (f64::from(shared) + f64::from(experts == 1)),
-            expert_weights: block * f64::from(experts > 1),
+            attention_weights: size("attention_weights", attention, hidden * (2.0 * width + kv_width))?,
+            attention_width: width,
+            heads,
+            dense_weights: matrices * hidden * dense_width,
+            dense_width,
+            expert_weights: matrices * hidden * expert_width,
+            expert_width,
             experts: experts as u32,
             experts_per_token: keys.within("experts_per_token", per_token, 1..=experts)? as f64,
             skew: keys.within("expert_skew", given.expert_skew.unwrap_or(0.0), 0.0..=10.0)?,
@@ -117,12 +133,21 @@ impl Transformer {
 
     /// The operations of a layer's attention, for so many tokens that look at so many `pairs` of tokens in all.
     pub fn attention(&self, tokens: f64, pairs: f64) -> f64 {
-        2.0 * tokens * self.attention_weights + self.scores(pairs) + 2.0 * pairs * self.heads_width[1]
+        2.0 * tokens * self.attention_weights + self.attending(pairs)
     }
 
-    /// Those of them that multiply queries by keys.
-    pub fn scores(&self, pairs: f64) -> f64 {
-        2.0 * pairs * self.heads_width[0]
+    /// Those of them that the pairs take.
+    pub fn attending(&self, pairs: f64) -> f64 {
+        4.0 * pairs * self.attention_width
+    }
+
+    /// A rank's weights in one layer: those that all tokens use, and those of its experts.
+    pub fn weights(&self, grid: &Grid) -> [f64; 2] {
+        let [t, e] = [Kind::Tensor, Kind::Expert].map(|kind| f64::from(grid.degree(kind)));
+        [
+            (self.attention_weights + self.dense_weights) / t,
+            f64::from(self.experts) / e * self.expert_weights / t,
+        ]
     }
 
     /// The operations of a layer's feed-forward blocks, for a rank's own tokens, and as many as its experts serve in full.

@@ -33,9 +33,9 @@ impl Preset {
         })
     }
 
-    /// The elements of one head's query and value, unless the heads share out `hidden` for each.
-    pub fn head_width(self) -> Option<[f64; 2]> {
-        matches!(self, Self::DeepSeek).then_some([192.0, 128.0])
+    /// The mean of the elements in one head's query and in its value, unless the heads share out `hidden` for each.
+    pub fn head_width(self) -> Option<f64> {
+        matches!(self, Self::DeepSeek).then_some((192.0 + 128.0) / 2.0)
     }
 
     /// Those of its keys for training that the type has.
@@ -43,15 +43,18 @@ impl Preset {
         parse(match self {
             Self::Llama405 => {
                 "sequence = 8192, batch = 2048, interleave = 8, sharding = 'optimizer', gradient_element = '4B', \
-                 parallel = { tensor = 8, pipeline = 16, order = ['tensor', 'context', 'pipeline', 'data'] }"
+                 vocabulary = 128_256, \
+                 parallel = { tensor = 8, pipeline = 16, sequence = true, order = ['tensor', 'context', 'pipeline', 'data'] }"
             }
             Self::Llama70 => {
                 "sequence = 8192, batch = 2048, interleave = 5, sharding = 'optimizer', gradient_element = '4B', \
-                 parallel = { tensor = 8, pipeline = 4, order = ['tensor', 'context', 'pipeline', 'data'] }"
+                 vocabulary = 128_256, \
+                 parallel = { tensor = 8, pipeline = 4, sequence = true, order = ['tensor', 'context', 'pipeline', 'data'] }"
             }
             Self::DeepSeek => {
-                "sequence = 4096, batch = 15360, sharding = 'optimizer', gradient_element = '4B', \
-                 parallel = { pipeline = 16, expert = 64 }"
+                "sequence = 4096, batch = 15360, sharding = 'optimizer', gradient_element = '4B', vocabulary = 129_280, \
+                 precision = 'fp8', schedule = 'dualpipe', overlap = ['data', 'expert'], servers_per_token = 4, \
+                 parallel = { pipeline = 16, expert = 64, sequence = true }"
             }
         })
     }

@@ -1,0 +1,116 @@
+//! Tells a job's bubble from its exposed communication, by running its pipelines again on a network that takes no time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use foldhash::HashMap;
+use warpsim_model::Time;
+
+use super::Training;
+use super::executor::{Pace, Progress};
+use crate::traffic::job::program::Task;
+use crate::traffic::job::split::Split;
+use crate::traffic::job::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
+
+/// An iteration on an ideal network, in picoseconds.
+#[derive(Default)]
+struct Ideal {
+    /// That of the slowest pipeline, and the mean of all.
+    slowest: f64,
+    mean: f64,
+    /// How long the average stage computes, at the pace of its slowest rank.
+    busy: f64,
+}
+
+impl Training {
+    /// `lost` is what ranks have lost to each kind in an iteration, on average.
+    pub(super) fn divide_idle_time(&self, split: &mut Split, lost: impl Fn(Kind) -> f64) {
+        let ideal = self.ideal();
+        split.bubble =
+            (ideal.slowest.round() as u64).clamp(split.computing, split.iteration) - split.computing;
+        let exposed = split.exposed() as f64;
+
+        // Waiting for a slower rank is part of the bubble. All other waits within a pass also hold up the other stages.
+        let in_passes = [Tensor, Context, Expert].map(&lost);
+        let all = in_passes.iter().sum::<f64>().max(1.0);
+        let for_network = (all - (ideal.busy - split.computing as f64)).max(0.0);
+        let stretch = if ideal.busy > 0.0 { ideal.mean / ideal.busy } else { 1.0 };
+        let [tensor, context, expert] = in_passes.map(|lost| lost / all * for_network * stretch);
+        let data = (lost(Data) - (ideal.slowest - ideal.mean)).max(0.0);
+        let known = tensor + context + expert + data;
+        let pipeline = if self.pipeline.stages > 1 { (exposed - known).max(0.0) } else { 0.0 };
+
+        let scale = exposed / (known + pipeline).max(1.0);
+        let mut parts = [tensor, context, expert, data, pipeline].map(|part| (part * scale) as u64);
+        let rounded_off = split.exposed() as i64 - parts.iter().sum::<u64>() as i64;
+        let largest = parts.iter_mut().max().expect("there are five");
+        *largest = largest.saturating_add_signed(rounded_off);
+        split.by_kind = Some(parts);
+    }
+
+    fn ideal(&self) -> Ideal {
+        let mut slow_stages = BTreeMap::<u32, BTreeSet<u32>>::new();
+        for rank in (0..self.stragglers.count as u32).map(|nth| self.order.at(nth)) {
+            slow_stages
+                .entry(self.grid.place(Data, rank))
+                .or_default()
+                .insert(self.grid.place(Pipeline, rank));
+        }
+        let (replicas, mut alike) = (self.grid.degree(Data), BTreeMap::new());
+        for replica in 0..replicas {
+            *alike.entry(slow_stages.remove(&replica).unwrap_or_default()).or_insert(0.0) +=
+                1.0 / f64::from(replicas);
+        }
+        let mut ideal = Ideal::default();
+        for (slow_stages, share) in alike {
+            let [time, busy] =
+                self.run_ideally(&slow_stages).map(|time| time / f64::from(self.iterations.max(1)));
+            ideal = Ideal {
+                slowest: ideal.slowest.max(time),
+                mean: ideal.mean + share * time,
+                busy: ideal.busy + share * busy,
+            };
+        }
+        ideal
+    }
+
+    /// The time of one pipeline, and how long its average stage computes. One rank stands for each stage.
+    fn run_ideally(&self, slow_stages: &BTreeSet<u32>) -> [f64; 2] {
+        let (stages, load) = (self.pipeline.stages, self.loads.iter().copied().fold(0.0, f64::max));
+        let mut ranks =
+            Vec::from_iter((0..stages).map(|stage| Progress::of(self.grid.moved(Pipeline, 0, stage))));
+        let mut events = BinaryHeap::from_iter((0..stages).map(|stage| Reverse((Time::ZERO, stage, None))));
+        // By stage and tag: a message that has come, or the task that waits for it.
+        let mut mailboxes = HashMap::<(u32, u32), Option<u32>>::default();
+        let (mut end, mut busy) = (Time::ZERO, 0.0);
+        while let Some(Reverse((now, stage, finished))) = events.pop() {
+            let progress = &mut ranks[stage as usize];
+            let slowdown = if slow_stages.contains(&stage) { self.stragglers.slowdown } else { 1.0 };
+            finished.into_iter().for_each(|task| self.finish_task(progress, task));
+            while let Some((id, task)) = self.next_task(progress, &|| Pace { load, slowdown }) {
+                let mut finish = |stage, id, time| events.push(Reverse((now + time, stage, Some(id))));
+                match task {
+                    Task::Compute(time) => {
+                        busy += time.0 as f64 / f64::from(stages);
+                        finish(stage, id, time);
+                    }
+                    Task::Receive { tag } => match mailboxes.remove(&(stage, tag)) {
+                        Some(_) => self.finish_task(progress, id),
+                        None => _ = mailboxes.insert((stage, tag), Some(id)),
+                    },
+                    Task::Send { to, tag, .. } => {
+                        let to = self.grid.place(Pipeline, to);
+                        match mailboxes.remove(&(to, tag)).flatten() {
+                            Some(receive) => finish(to, receive, Time::ZERO),
+                            None => _ = mailboxes.insert((to, tag), None),
+                        }
+                        self.finish_task(progress, id);
+                    }
+                    _ => self.finish_task(progress, id),
+                }
+            }
+            end = now;
+        }
+        [end.0 as f64, busy]
+    }
+}

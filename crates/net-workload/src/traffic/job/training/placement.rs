@@ -1,0 +1,54 @@
+//! Keeps each tensor or expert group in one server where it fits, as an operator would.
+
+use warpsim_model::Warning;
+
+use crate::traffic::blueprint::Blueprint;
+use crate::traffic::job::transformer::grid::Grid;
+use crate::traffic::job::transformer::grid::Kind::{self, Expert, Tensor};
+use crate::traffic::members::Members;
+
+/// Passes over the endpoints of each server that no whole group would fill, if enough are left for the grid.
+/// Endpoints that the scenario has listed or counted stay as they are.
+pub fn align(grid: &Grid, entry: &mut Blueprint) {
+    let servers = entry.servers();
+    let spans = [Tensor, Expert].map(|kind| grid.span(kind));
+    let span = spans.into_iter().filter(|&span| span <= servers.size).max().unwrap_or(1) as usize;
+    if entry.is_counted || servers.scale_up.is_none() || span == 1 {
+        return;
+    }
+    let all = Vec::from_iter(entry.members.iter());
+    let by_server = all.chunk_by(|&a, &b| servers.server_of(a) == servers.server_of(b));
+    let aligned = Vec::from_iter(by_server.flat_map(|own| &own[..own.len() / span * span]).copied());
+    if (grid.ranks as usize..all.len()).contains(&aligned.len())
+        && let Ok(members) = Members::listed(aligned)
+    {
+        entry.members = members;
+    }
+}
+
+/// For a tensor group that leaves its server, and for an expert group that does so though it would fit.
+pub fn warnings(grid: &Grid, entry: &Blueprint) -> Vec<Warning> {
+    let servers = entry.servers();
+    let server = |rank| servers.server_of(entry.members.at(rank));
+    let warning = |kind: Kind| {
+        let is_split = |group: &Vec<u32>| group.iter().any(|&rank| server(rank) != server(group[0]));
+        let split = grid.groups(grid.axis(&[kind]), grid.ranks).map(Vec::from_iter).filter(is_split).count();
+        let (name, ranks, size) = (kind.name(), grid.degree(kind), servers.size);
+        let fix = match ranks <= size {
+            true => {
+                "Choose `endpoints` or a `parallel.order` that keep each in one, or give the job more servers"
+            }
+            false => "Use a smaller `parallel.tensor`",
+        };
+        (split > 0 && (kind == Tensor || ranks <= size)).then(|| Warning {
+            code: "split_group",
+            text: format!(
+                "In {}, {split} of the {} {name} groups of {ranks} ranks lie in more than one server of {size}, so their \
+                 collectives cross the fabric. {fix}.",
+                entry.label(),
+                grid.ranks / ranks
+            ),
+        })
+    };
+    [Tensor, Expert].into_iter().filter(|_| servers.scale_up.is_some()).filter_map(warning).collect()
+}
