@@ -106,7 +106,7 @@ fn a_hierarchical_allreduce_leaves_the_fabric_only_each_rail_s_share() {
 }
 
 #[test]
-fn iterations_and_groups_are_counted_and_the_pauses_are_not_exposed() {
+fn iterations_and_groups_are_counted_and_computing_is_not_exposed() {
     let entry = "kind = 'collective', operation = 'allgather', size = '4800B', group_size = 4, start = '7us'";
     let run = switch(8)
         .with(UNRELIABLE)
@@ -114,7 +114,7 @@ fn iterations_and_groups_are_counted_and_the_pauses_are_not_exposed() {
         .run();
     let each = 3 * (LATENCY_PS + PACKET_PS);
     assert_eq!(run.count("traffic/0/collectives"), 2 * 5);
-    assert_eq!(run.count("traffic/0/iteration_time_ps"), each + 4 * 1_000_000 / 5);
+    assert_eq!(run.count("traffic/0/iteration_time_ps"), each + 1_000_000);
     assert_eq!(run.count("traffic/0/exposed_communication_ps"), each);
     assert_eq!(run.rows("timeline", ["rank", "from_ps", "to_ps"])[0], [0, 7_000_000, 7_000_000 + each]);
 }

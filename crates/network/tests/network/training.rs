@@ -2,26 +2,32 @@
 
 use crate::study::*;
 
-/// A layer's forward pass with one sequence of 128 tokens and 256 elements, at a million million operations a second.
-const LAYER_PS: u64 = 128 * (24 * 256 * 256 + 4 * 128 * 256);
-/// The scores of its attention, which the backward pass computes again: FlashAttention's takes 2.5 times its forward pass.
-const SCORES_PS: u64 = 2 * 128 * 128 * 256;
-const BOTH_PASSES_PS: u64 = 3 * LAYER_PS + SCORES_PS;
-const ACTIVATION: u64 = 128 * 256 * 2;
+/// A layer's forward pass with one sequence of 128 tokens and 256 elements, at a million million operations a second: its
+/// products, and its attention, which skips the masked half.
+pub const PRODUCTS_PS: u64 = 128 * 24 * 256 * 256;
+pub const ATTENTION_PS: u64 = 2 * 128 * 128 * 256;
+const LAYER_PS: u64 = PRODUCTS_PS + ATTENTION_PS;
+/// Attention takes 2.5 times as long on the way back.
+const SCORES_PS: u64 = ATTENTION_PS / 2;
+pub const BOTH_PASSES_PS: u64 = 3 * LAYER_PS + SCORES_PS;
+pub const ACTIVATION: u64 = 128 * 256 * 2;
 
-fn training(keys: &str) -> Study {
+pub fn training(keys: &str) -> Study {
     let entry = format!("kind = 'training', hidden = 256, sequence = 128, {keys}");
     switch(16).with("host.flops = 1e12").traffic(&entry)
 }
 
 /// With a network that takes next to no time.
-fn ideal(keys: &str) -> Outcome {
+pub fn ideal(keys: &str) -> Outcome {
     let links = "links = { bandwidth = '1000Tbps', latency.endpoint = '0ns' }\nrouter.delay = '1ps'";
     training(keys).with(links).run()
 }
 
+/// An iteration's time, and the part of it in which the average rank does not compute.
 fn times(run: &Outcome) -> [f64; 2] {
-    ["iteration_time_ps", "exposed_communication_ps"].map(|key| run.real(&format!("traffic/0/{key}")))
+    let [iteration, computing] =
+        ["iteration_time_ps", "computing_ps"].map(|key| run.real(&format!("traffic/0/{key}")));
+    [iteration, iteration - computing]
 }
 
 #[test]
@@ -62,13 +68,13 @@ fn a_dense_model_sends_its_activations_and_gradients() {
 
 #[test]
 fn a_mixture_of_experts_routes_each_token_there_and_back_in_each_pass() {
-    let run = training("layers = 1, batch = 8, experts = 8, parallel = { expert = 4, data = 2 }").check();
+    let run = training(
+        "layers = 1, batch = 8, experts = 8, experts_per_token = 1, parallel = { expert = 4, data = 2 }",
+    )
+    .check();
     let (routings, attention, experts) = (2 * 4, 4 * 256 * 256 * 2, 2 * 8 * 256 * 256 * 2);
     assert_eq!(run.count("traffic/0/collectives"), routings + 1 + 4);
-    assert_eq!(
-        run.count("bytes_delivered"),
-        routings * 3 * 2 * ACTIVATION + 14 * attention + 4 * 2 * experts
-    );
+    assert_eq!(run.count("bytes_delivered"), routings * 3 * ACTIVATION + 14 * attention + 4 * 2 * experts);
 }
 
 #[test]
@@ -111,6 +117,14 @@ fn a_model_that_does_not_divide_is_refused_by_key() {
         ("layers = 1, batch = 1, parallel.tensor = 0", "parallel.tensor"),
         ("layers = 1, batch = 1, stragglers = { count = 2, slowdown = 2.0 }", "stragglers.count"),
         ("layers = 1, batch = 1, stragglers = { count = 1, slowdown = 0.5 }", "stragglers.slowdown"),
+        (
+            "layers = 4, batch = 8, parallel.pipeline = 2, interleave = 2, schedule = 'zero-bubble'",
+            "interleave",
+        ),
+        ("layers = 4, batch = 8, parallel.pipeline = 3, schedule = 'dualpipe'", "parallel.pipeline"),
+        ("layers = 4, batch = 6, parallel.pipeline = 4, schedule = 'dualpipe'", "batch"),
+        ("layers = 1, batch = 1, servers_per_token = 0", "servers_per_token"),
+        ("layers = 1, batch = 5000000", "batch"),
         ("layers = 1000000, batch = 1000000", "iterations"),
     ] {
         assert_eq!(training(keys).build().err().map(|invalid| invalid.key), Some(format!("traffic.0.{key}")));
@@ -189,7 +203,7 @@ fn a_context_group_shares_the_computing_and_exchanges_keys_and_values() {
     let run = training("layers = 1, batch = 1, parallel.context = 4, heads = 4, kv_heads = 1").check();
     assert_eq!(
         times(&run)[0] - times(&run)[1],
-        ((3 * 128 * (21 * 256 * 256 + 4 * 128 * 256) + SCORES_PS) / 4) as f64
+        ((3 * 128 * (21 * 256 * 256 + 2 * 128 * 256) + SCORES_PS) / 4) as f64
     );
     assert_eq!(run.count("bytes_delivered"), 3 * 3 * (2 * ACTIVATION / 4) + 6 * 21 * 256 * 256);
 }
@@ -253,13 +267,14 @@ fn skewed_experts_get_tokens_by_a_zipf_law_but_none_gets_a_token_twice() {
 
 #[test]
 fn presets_have_their_published_numbers_of_active_weights() {
-    // Each without its two tables of embeddings.
+    // Each without its table of embeddings, which is only looked up.
     for (preset, weights) in
-        [("llama3-405b", 405e9 - 4.2e9), ("llama3-70b", 70e9 - 2.1e9), ("deepseek-v3", 37e9 - 1.9e9)]
+        [("llama3-405b", 405e9 - 2.1e9), ("llama3-70b", 70.5e9 - 1.05e9), ("deepseek-v3", 37.5e9 - 0.9e9)]
     {
         let split = "{ tensor = 1, pipeline = 1, expert = 1, data = 1 }";
-        let entry =
-            format!("kind = 'training', preset = '{preset}', sequence = 1, batch = 1, parallel = {split}");
+        let entry = format!(
+            "kind = 'training', preset = '{preset}', sequence = 1, batch = 1, precision = 'bf16', parallel = {split}"
+        );
         let run = switch(2).with("host.flops = 1e15").traffic(&entry).run();
         assert_near(run.real("traffic/0/flops_per_rank"), 1e15, 1e-4);
         assert_near(1e15 / run.real("traffic/0/tokens_per_second"), 6.0 * weights, 0.02);

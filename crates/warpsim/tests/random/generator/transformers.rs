@@ -47,6 +47,20 @@ fn training(dice: &mut Dice, job: &mut Value) {
     job["layers"] = json!(layers);
     job["interleave"] = json!((stages > 1).then(|| dice.number(1..=layers.div_ceil(stages))));
     job["sharding"] = json!(dice.maybe(0.8, |dice| dice.pick(&["none", "optimizer", "full"])));
+    job["vocabulary"] = json!(dice.index(99));
+    job["precision"] = json!(dice.maybe(0.3, |_| "fp8"));
+    job["recompute"] = json!(dice.maybe(0.3, |dice| dice.pick(&["attention", "full"])));
+    job["parallel"]["sequence"] = json!(dice.maybe(0.5, |dice| dice.chance(0.5)));
+    job["overlap"] = json!(Vec::from_iter(
+        ["tensor", "context", "expert", "data"].into_iter().filter(|_| dice.chance(0.5))
+    ));
+    let together =
+        or_one(&job["micro_batch"]) * or_one(&job["parallel"]["data"]) * or_one(&job["parallel"]["expert"]);
+    if job["interleave"] == 1 && stages == 2 && dice.chance(0.5) {
+        (job["schedule"], job["batch"]) = (json!("dualpipe"), json!(4 * together));
+    } else if job["interleave"] == 1 && dice.chance(0.5) {
+        job["schedule"] = json!("zero-bubble");
+    }
     job["gradient_element"] = json!(dice.maybe(0.3, |_| "4B"));
 }
 

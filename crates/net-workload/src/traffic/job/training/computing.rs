@@ -82,8 +82,13 @@ impl Computing {
                 (host.computing(model.attending(pairs) / t) + scores, 2.0)
             }
         };
+        let dense = products(model.dense_weights) + streaming(model.dense_width / t / 2.0);
+        let sorting = if model.experts > 1 { BYTES_PER_ROUTED_ELEMENT * byte * k * n * h / t } else { 0.0 };
+        let routed =
+            products(k * model.expert_weights) + streaming(k * model.expert_width / t / 2.0) + sorting;
         let held = model.dense_weights + model.expert_weights * f64::from(model.experts) / e;
-        let own = |own| Work { own, routed: 0.0 };
+        // In whole picoseconds, the phases of a pass add up to the same under any schedule.
+        let own = |own: f64| Work { own: own.round(), routed: 0.0 };
         let of_layer = model.attention(1.0, recipe.sequence / 2.0) + model.feed_forward(1.0, 1.0);
         let of_output = 2.0 * h * recipe.vocabulary;
         Self {
@@ -92,15 +97,7 @@ impl Computing {
                 + half_of_input),
             attention: own(attention),
             attention_back: own(back * attention),
-            feed_forward: Work {
-                own: products(model.dense_weights)
-                    + reading(held)
-                    + half_of_input
-                    + streaming(model.dense_width / t / 2.0),
-                routed: products(k * model.expert_weights)
-                    + streaming(k * model.expert_width / t / 2.0)
-                    + if model.experts > 1 { BYTES_PER_ROUTED_ELEMENT * byte * k * n * h / t } else { 0.0 },
-            },
+            feed_forward: Work { routed: routed.round(), ..own(dense + reading(held) + half_of_input) },
             // It keeps 16 bits under FP8. Its traffic is that of all three phases together.
             output: own(host.computing(n * of_output / t) + streaming(recipe.vocabulary / t) / 3.0),
             update: BYTES_PER_UPDATE * byte,

@@ -1,4 +1,4 @@
-//! Takes a rank through its stage's list of [turns](super::schedule::Turn).
+//! Takes a rank through its stage's list of [turns](Turn).
 //!
 //! A turn's two passes each have a *lane*, and the lanes share the processor. Beside them, one stream gathers sharded weights
 //! and another reduces each layer's gradients once they are whole. An iteration ends with the optimiser, when all have.
@@ -11,7 +11,7 @@ use super::clock::Clock;
 use super::computing::Work;
 use super::layer::{Communication, Step};
 use super::recipe::Sharding;
-use super::schedule::{Pass, Phase};
+use super::schedule::{Order, Pass, Phase, Turn};
 use super::stage::Stage;
 use crate::traffic::host::Activity;
 use crate::traffic::job::program::{Task, take_tags};
@@ -172,14 +172,13 @@ impl Training {
         let stage = self.stage(progress);
         while progress.iteration < self.iterations {
             while let Some(&turn) = stage.turns.get(progress.current.turn as usize) {
-                let mut has_ended = true;
-                for (lane, pass) in (0..).zip(turn).filter_map(|(lane, pass)| Some((lane, pass?))) {
-                    if let Some(task) = self.lane_task(lane, pass, progress, pace) {
+                // The second lane may let the first go on.
+                for lane in [0, 1, 0].into_iter().take(1 + turn.iter().flatten().count()) {
+                    if let Some(task) = self.lane_task(lane, turn, progress, pace) {
                         return Some(task);
                     }
-                    has_ended &= self.place(pass, progress.current.lanes[lane as usize].position).is_none();
                 }
-                if !has_ended {
+                if !(0..2).all(|lane| self.has_ended(lane, turn, &progress.current)) {
                     return self.stream_task(progress, false);
                 }
                 (progress.current.turn, progress.current.lanes) =
@@ -212,13 +211,26 @@ impl Training {
         }
     }
 
+    fn has_ended(&self, lane: usize, turn: Turn, current: &Iteration) -> bool {
+        turn[lane].is_none_or(|pass| self.place(pass, current.lanes[lane].position).is_none())
+    }
+
+    /// Whether a lane that has its input must wait for the other. DualPipe begins a turn only when both have theirs.
+    fn is_held_back(&self, lane: u32, turn: Turn, current: &Iteration) -> bool {
+        let other = 1 - lane as usize;
+        let lacks_input = turn[other].is_some() && current.lanes[other].position == 0;
+        let comes_second = lane == 1 && !self.pipeline.is_paired && !self.has_ended(0, turn, current);
+        comes_second || lacks_input && self.pipeline.order == Order::Dualpipe
+    }
+
     fn lane_task(
         &self,
         lane: u32,
-        pass: Pass,
+        turn: Turn,
         progress: &mut Progress,
         pace: &dyn Fn() -> Pace,
     ) -> Option<(u32, Task)> {
+        let pass = turn[lane as usize]?;
         loop {
             let Lane { position, started, .. } = progress.current.lanes[lane as usize];
             let place = self.place(pass, position)?;
@@ -231,6 +243,7 @@ impl Training {
             }
             let step = match place {
                 Place::Layer { .. } if started == 0 && !self.may_begin(lane, pass, progress) => return None,
+                Place::Output(_) if self.is_held_back(lane, turn, &progress.current) => return None,
                 Place::Layer { step, .. } => Some(step),
                 Place::Output(step) => {
                     Some(step).filter(|_| pass.virtual_stage + 1 == self.pipeline.virtual_stages())

@@ -36,7 +36,7 @@ pub struct Pass {
     pub virtual_stage: u32,
 }
 
-/// A forward pass, one of the other phases, or one of each side by side.
+/// A forward pass, one of the other phases, or one of each.
 pub type Turn = [Option<Pass>; 2];
 
 #[derive(Clone, Copy)]
@@ -47,7 +47,7 @@ pub struct Pipeline {
     /// The virtual stages of each rank. Stage i has those numbered i, i + `stages`, and so on.
     pub interleave: u32,
     pub micro_batches: u32,
-    /// Whether a forward pass runs beside the backward pass that follows it.
+    /// Whether a forward pass runs beside the backward pass of its turn, and not before it.
     pub is_paired: bool,
 }
 
@@ -79,8 +79,8 @@ impl Pipeline {
     }
 
     pub fn turns(&self, stage: u32) -> Vec<Turn> {
-        let mut list =
-            List { turns: Vec::new(), put_off: Vec::new(), caught_up: 0, is_paired: self.is_paired };
+        let is_paired = self.is_paired || self.order == Order::Dualpipe;
+        let mut list = List { turns: Vec::new(), put_off: Vec::new(), caught_up: 0, is_paired };
         match self.order {
             Order::Dualpipe => self.dualpipe(stage, &mut list),
             _ => self.alternating(stage, &mut list),
