@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bytes, Time};
 pub(crate) use warpsim_net_base::scenario::{
-    Links, by_tier, key_set, keys, number_or_text, registry, server_keys, text_or_table,
+    Links, by_tier, key_set, keys, number_or_text, registry, server_keys,
 };
 
 use crate::probe::keys::ProbeKeys;
@@ -21,7 +21,7 @@ use crate::scenario::by_tier::ByTier;
 use crate::scenario::number_or_text::NumberOrText;
 use crate::scenario::registry::{KindChoice, KindTable};
 use crate::scenario::server_keys::{HostCosts, ServerKeys};
-use crate::scenario::text_or_table::text_or_table;
+use warpsim_net_base::scenario::text_or_table::text_or_table;
 
 /// An interconnect and its workload, simulated packet by packet.
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
