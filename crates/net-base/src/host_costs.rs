@@ -18,15 +18,19 @@ impl HostCosts {
             ("eager_rate", self.eager_rate),
             ("reduce_rate", self.reduce_rate),
             ("copy_rate", self.copy_rate),
+            ("memory_bandwidth", self.memory_bandwidth),
             ("allocation.rate", self.allocation.map(|allocation| allocation.rate)),
         ];
         for (key, rate) in rates.into_iter().filter(|(_, rate)| rate.is_some()) {
             keys.within(key, rate, BANDWIDTHS)?;
         }
-        if let Some(flops) = self.flops.filter(|flops| !(1.0..=f64::INFINITY).contains(flops)) {
-            let problem = format!("{flops} is not a number of operations a second");
-            return Err(keys.invalid("flops", problem, "give 1 or more, as in `4e14`, or `inf`"));
+        for (key, flops) in [("flops", self.flops), ("attention_flops", self.attention_flops)] {
+            if let Some(flops) = flops.filter(|flops| !(1.0..=f64::INFINITY).contains(flops)) {
+                let problem = format!("{flops} is not a number of operations a second");
+                return Err(keys.invalid(key, problem, "give 1 or more, as in `4e14`, or `inf`"));
+            }
         }
+        keys.within("library.overlap_cost", self.library.overlap_cost, 0.0..=0.95)?;
         Ok(self)
     }
 

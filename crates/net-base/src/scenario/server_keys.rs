@@ -52,13 +52,20 @@ pub struct HostCosts {
     /// The operations that an endpoint computes each second, as a bare number such as `4e14`, or `inf` if computing
     /// is to take no time. Training and inference need it, and so do Chakra nodes that have `num_ops` and no duration.
     pub flops: Option<f64>,
-    /// x
+    /// The same for fused attention in training. Default: `flops`.
     pub attention_flops: Option<f64>,
-    /// x
+    /// A GPU's memory. A training job that needs more gets a warning. Default: no limit.
     pub memory: Option<Bytes>,
-    /// x
+    /// How fast a GPU reads and writes its memory, in training and inference. Default: in training, no limit.
     pub memory_bandwidth: Option<Bandwidth>,
-    /// x
+    /// The library that does collectives.
+    pub library: Library,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Library {
+    /// The share of its rate of computing that a training rank loses while it communicates. Default: `0`.
     pub overlap_cost: f64,
 }
 

@@ -61,7 +61,8 @@ fn overlap_hides_a_kinds_communication_but_for_its_cost() {
     ] {
         let exposed = |overlap: &str, cost: f64| {
             let study = training(&format!("layers = 8, batch = 32, overlap = [{overlap}], {keys}"));
-            let run = study.with(&format!("host.overlap_cost = {cost:?}\ntransport.mtu = '8KiB'")).run();
+            let run =
+                study.with(&format!("host.library.overlap_cost = {cost:?}\ntransport.mtu = '8KiB'")).run();
             (split(&run)[0], crate::training_schedules::exposed(&run, kind))
         };
         let [(computing, whole), free, costly] =

@@ -50,8 +50,9 @@ fn every_schedule_ends_and_reduces_each_gradient_under_any_sharding_and_overlap(
                  overlap = {overlap}, sharding = '{sharding}', recompute = 'full', stragglers = {{ count = 1, slowdown = 1.2 }}, \
                  parallel = {{ pipeline = 4, expert = 2, {split_by} = 2, sequence = true }}"
             ));
-            let run =
-                study.with("transport.mtu = '64KiB'\nrouter.buffer = '1MiB'\nhost.overlap_cost = 0.45").run();
+            let run = study
+                .with("transport.mtu = '64KiB'\nrouter.buffer = '1MiB'\nhost.library.overlap_cost = 0.45")
+                .run();
             assert!(run.delivered_everything() && run.count("traffic/0/unfinished_ranks") == 0, "{study}");
             split(&run);
         }

@@ -36,7 +36,8 @@ pub struct ServingKeys {
     batch: Option<u64>,
     /// The most tokens of prompts in a pass. A longer prompt has a pass to itself. Default: 8,192 × `parallel.expert`.
     batch_tokens: Option<u64>,
-    /// The rate at which a rank reads its weights and its KV cache. Default: a byte for each 200 of `host.flops`.
+    /// The rate at which a rank reads its weights and its KV cache. Default: `host.memory_bandwidth`, or else a byte for
+    /// each 200 of `host.flops`.
     memory_bandwidth: Option<Bandwidth>,
 }
 
@@ -74,7 +75,7 @@ impl Inference {
         let taken = sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| it.algorithm);
         choice::ignore_unless_taken(shape.algorithm, taken, entry);
         let operation_time = entry.host_costs().computing(1.0);
-        let byte_time = match given.memory_bandwidth {
+        let byte_time = match given.memory_bandwidth.or(entry.host_costs().memory_bandwidth) {
             Some(rate) => {
                 BIT_PICOSECONDS_PER_BYTE as f64 / keys.within("memory_bandwidth", rate, BANDWIDTHS)?.0 as f64
             }

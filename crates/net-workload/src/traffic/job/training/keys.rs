@@ -127,7 +127,7 @@ pub fn job(
         stages: (0..pipeline.stages).map(|stage| Stage::new(stage, &pipeline, &parts)).collect(),
         sharding: recipe.sharding,
         overlaps_data: recipe.overlaps(Overlap::Data),
-        overlap_cost: host.overlap_cost,
+        overlap_cost: host.library.overlap_cost,
         activation_slice: model.bytes(tokens * model.hidden / f64::from(grid.degree(Tensor))),
         tokens: all_tokens,
         operations: all_tokens * computing.useful_operations,

@@ -208,7 +208,7 @@ impl Program for Training {
         }
         summary.text += &format!("\nmemory           {} ({label})", self.describe_memory());
         if !self.has_memory_traffic {
-            summary.text += "\ncomputing        counts operations alone, with no memory traffic: name a `servers.machine` for that";
+            summary.text += "\ncomputing        counts operations alone, since no machine or `host.memory_bandwidth` is given";
         }
     }
 
