@@ -39,6 +39,14 @@ def test_a_run_has_the_programs_result_and_its_tables_as_frames(design):
         run.events
 
 
+def test_a_trace_has_the_chosen_ranks_of_a_job(design):
+    with pytest.raises(warpsim.BadInput, match="no finished run"):
+        warpsim.trace(".")
+    run = warpsim.run(design.set({"traffic": [{"kind": "allreduce", "size": "4KiB", "group_size": 2}]}), workers=1)
+    events = json.loads(warpsim.trace(run, "step.json", ranks=[0]).read_text())["traceEvents"]
+    assert [event["name"] for event in events if event["ph"] == "X"] == ["collective"]
+
+
 def test_a_scenario_that_is_a_link_reads_the_files_beside_the_link(design):
     for day, size in [("monday", 1000), ("tuesday", 2000)]:
         Path(day).mkdir()

@@ -1,10 +1,12 @@
 //! Each example, run by the commands in its comments, shows what they say it does.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::{Field, Row};
+use serde_json::Value;
 
 use crate::program::{Finished, Program};
 use crate::{figure, locate, run_commands_in};
@@ -77,6 +79,55 @@ fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
 }
 
 #[test]
+fn a_trace_has_the_chosen_ranks_tasks_and_none_overlap_on_a_track() {
+    let folder = tempfile::tempdir().unwrap();
+    let warpsim = |line: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        command.args(shlex::split(line).unwrap()).current_dir(&folder).output().unwrap()
+    };
+    let read =
+        |name| serde_json::from_slice::<Value>(&std::fs::read(folder.path().join(name)).unwrap()).unwrap();
+    let job = "{ name = 'a \"job\"', kind = 'training', layers = 4, hidden = 256, sequence = 128, batch = 8, experts = 4, \
+               schedule = 'zero-bubble', overlap = ['expert', 'data'], parallel = { expert = 2, pipeline = 2 } }";
+    let scenario = format!(
+        "topology = {{ kind = 'mesh', dimensions = [1], endpoints_per_router = 5 }}
+         links = {{ bandwidth = '100Gbps', latency.endpoint = '25ns' }}
+         router = {{ delay = '100ns', buffer = '64KiB' }}
+         host = {{ flops = 1e13, library.overlap_cost = 0.4 }}
+         traffic = [{job}]"
+    );
+    std::fs::write(folder.path().join("s.toml"), scenario).unwrap();
+    let checked = String::from_utf8(warpsim("check s.toml").stdout).unwrap();
+    for part in
+        ["4 ranks, and 1 of its endpoints idle", "MB on the fullest rank", "alltoall of", "by \"direct\""]
+    {
+        assert!(checked.contains(part), "{checked}");
+    }
+    assert_eq!(warpsim("trace out").status.code(), Some(2));
+    assert!(warpsim("run s.toml --out out --sequential").status.success());
+    assert_eq!(warpsim("trace out --ranks 4").status.code(), Some(2));
+    assert!(warpsim("trace out --out step.json --ranks 0,3").status.success());
+
+    let (trace, mut ends, mut times) = (read("step.json"), BTreeMap::new(), BTreeMap::new());
+    let events = trace["traceEvents"].as_array().unwrap();
+    let names = events
+        .iter()
+        .filter(|it| it["name"] == "process_name")
+        .map(|it| it["args"]["name"].as_str().unwrap());
+    assert_eq!(BTreeSet::from_iter(names), BTreeSet::from(["a \"job\", rank 0", "a \"job\", rank 3"]));
+    for event in events.iter().filter(|event| event["ph"] == "X") {
+        let [start, length] = ["ts", "dur"].map(|key| event[key].as_f64().unwrap());
+        let last = ends.insert((event["pid"].as_u64(), event["tid"].as_u64()), start + length);
+        assert!(last.unwrap_or(0.0) <= start + 1e-6, "{event}");
+        *times.entry(event["name"].as_str().unwrap()).or_insert(0.0) += length * MICROSECOND / 2.0;
+    }
+    let phases = ["forward", "input-gradient", "weight-gradient"];
+    assert!(["slowed", "expert", "data", "receive"].iter().all(|task| times.contains_key(task)), "{times:?}");
+    let computing = read("out/result.json")["network"]["traffic"][0]["computing_ps"].as_f64().unwrap();
+    assert!((phases.map(|phase| times[phase]).iter().sum::<f64>() / computing - 1.0).abs() < 1e-4);
+}
+
+#[test]
 fn slower_nics_delay_the_first_token_but_no_later_one() {
     let [fast, slow] = run_commands_in("examples/inference.toml");
     let added = |path| (figure(&slow, path) - figure(&fast, path)) / MICROSECOND;
@@ -116,7 +167,7 @@ fn each_of_two_jobs_is_slower_than_it_is_alone() {
         figure(&together, &path) / figure(alone, &path)
     };
     let slowdowns = (slowdown(0, &experts), slowdown(1, &solver));
-    assert!((1.07..1.13).contains(&slowdowns.0) && (1.27..1.33).contains(&slowdowns.1), "{slowdowns:?}");
+    assert!((1.04..1.10).contains(&slowdowns.0) && (1.27..1.33).contains(&slowdowns.1), "{slowdowns:?}");
 }
 
 #[test]

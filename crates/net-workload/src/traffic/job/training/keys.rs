@@ -263,7 +263,7 @@ fn out_of_memory(training: &Training, entry: &Blueprint) -> Option<Warning> {
          Split it more, or use more `sharding` or `recompute`.",
         entry.label(),
         room.0 as f64 / 1e9,
-        training.describe_memory()
+        training.memory()
     );
     Some(Warning { code: "out_of_memory", text })
 }

@@ -81,16 +81,6 @@ impl Training {
     fn memory(&self) -> Memory {
         self.stages.iter().map(|stage| stage.memory).max_by_key(|it| it.total()).expect("there is a stage")
     }
-
-    fn describe_memory(&self) -> String {
-        let memory @ Memory { weights, gradients, optimiser, activations } = self.memory();
-        let [all, weights, gradients, optimiser, activations] =
-            [memory.total().0 as f64, weights, gradients, optimiser, activations].map(|bytes| bytes / 1e9);
-        format!(
-            "{all:.1} GB on the fullest rank: {weights:.1} of weights, {gradients:.1} of gradients, \
-             {optimiser:.1} for the optimiser, {activations:.1} of activations"
-        )
-    }
 }
 
 impl Program for Training {
@@ -206,14 +196,14 @@ impl Program for Training {
                 flops / 1e12
             );
         }
-        summary.text += &format!("\nmemory           {} ({label})", self.describe_memory());
+        summary.text += &format!("\nmemory           {} ({label})", self.memory());
         if !self.has_memory_traffic {
             summary.text += "\ncomputing        counts operations alone, since no machine or `host.memory_bandwidth` is given";
         }
     }
 
     fn describe(&self) -> Vec<String> {
-        vec![self.grid.to_string(), self.describe_memory()]
+        vec![self.grid.to_string(), self.memory().to_string()]
     }
 
     fn warnings(&self) -> Vec<Warning> {

@@ -1,5 +1,7 @@
 //! What the ranks of one stage of the pipeline do, and what they hold in memory.
 
+use std::fmt;
+
 use warpsim_model::Bytes;
 
 use super::layer::Parts;
@@ -37,6 +39,20 @@ pub struct Memory {
 impl Memory {
     pub fn total(self) -> Bytes {
         Bytes((self.weights + self.gradients + self.optimiser + self.activations).round() as u64)
+    }
+}
+
+impl fmt::Display for Memory {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let all = self.total().0 as f64;
+        let (unit, name) = if all < 1e9 { (1e6, "MB") } else { (1e9, "GB") };
+        let [all, weights, gradients, optimiser, activations] =
+            [all, self.weights, self.gradients, self.optimiser, self.activations].map(|bytes| bytes / unit);
+        write!(
+            f,
+            "{all:.1} {name} on the fullest rank: {weights:.1} of weights, {gradients:.1} of gradients, \
+             {optimiser:.1} for the optimiser, {activations:.1} of activations"
+        )
     }
 }
 
