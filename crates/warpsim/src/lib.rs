@@ -16,8 +16,8 @@ mod retry;
 mod run;
 mod sequential;
 mod tiny_run;
-#[cfg(feature = "network")]
 mod trace;
+#[cfg(feature = "network")]
 mod traced_replay;
 mod verify;
 

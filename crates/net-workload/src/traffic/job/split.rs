@@ -2,7 +2,6 @@
 
 use serde_json::{Map, Value, json};
 
-use super::transformer::grid::{KINDS, Kind};
 use crate::rounding::roughly;
 
 /// In picoseconds, for the average rank.
@@ -13,7 +12,7 @@ pub struct Split {
     /// The idle time that an ideal network would leave.
     pub bubble: u64,
     /// The rest, by kind of parallelism, if the job has such kinds.
-    pub by_kind: Option<[u64; 5]>,
+    pub by_kind: Option<[(&'static str, u64); 5]>,
 }
 
 impl Split {
@@ -31,7 +30,7 @@ impl Split {
         ];
         let mut json = Map::from_iter(times.map(|(key, time)| (key.to_owned(), json!(time))));
         if let Some(parts) = split.and_then(|it| it.by_kind) {
-            json.insert("exposed_by_kind_ps".into(), KINDS.map(Kind::name).into_iter().zip(parts).collect());
+            json.insert("exposed_by_kind_ps".into(), parts.into_iter().collect());
         }
         json
     }
@@ -44,7 +43,7 @@ impl Split {
                 "iteration        {iteration}, of which {exposed} is exposed communication ({label})"
             );
         };
-        let parts = KINDS.map(Kind::name).into_iter().zip(parts).filter(|&(_, time)| time > 0);
+        let parts = parts.into_iter().filter(|&(_, time)| time > 0);
         let parts = Vec::from_iter(parts.map(|(kind, time)| format!("{kind} {}", roughly(time as f64))));
         let mut text = format!(
             "iteration        {iteration}: {computing} of computing, {bubble} of bubble, {exposed} of exposed communication ({label})"

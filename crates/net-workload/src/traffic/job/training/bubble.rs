@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use foldhash::HashMap;
 use warpsim_model::Time;
 
-use super::Training;
 use super::executor::{Pace, Progress};
+use super::plan::Training;
 use crate::traffic::job::program::Task;
 use crate::traffic::job::split::Split;
+use crate::traffic::job::transformer::grid::KINDS;
 use crate::traffic::job::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
 
 /// An iteration on an ideal network, in picoseconds.
@@ -45,7 +46,7 @@ impl Training {
         let rounded_off = split.exposed() as i64 - parts.iter().sum::<u64>() as i64;
         let largest = parts.iter_mut().max().expect("there are five");
         *largest = largest.saturating_add_signed(rounded_off);
-        split.by_kind = Some(parts);
+        split.by_kind = Some(KINDS.map(|kind| (kind.name(), parts[kind as usize])));
     }
 
     fn ideal(&self) -> Ideal {

@@ -6,10 +6,10 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
-use super::Training;
 use super::clock::Clock;
 use super::computing::Work;
 use super::layer::{Communication, Step};
+use super::plan::Training;
 use super::recipe::Sharding;
 use super::schedule::{Order, Pass, Phase, Turn};
 use super::stage::Stage;

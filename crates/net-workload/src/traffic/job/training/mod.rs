@@ -1,8 +1,8 @@
 //! Training a transformer. `docs/training.md` describes it.
 //!
 //! ```text
-//!  keys ─▶ recipe ─┬─▶ computing, dispatch ─▶ layer ─┬─▶ executor ─▶ tasks
-//!                  └─▶ schedule ────────────▶ stage ─┘      └─▶ clock ─▶ bubble
+//!  keys ─▶ recipe ─┬─▶ computing, dispatch ─▶ layer ─┬─▶ plan ─▶ executor ─▶ tasks
+//!                  └─▶ schedule ────────────▶ stage ─┘              └─▶ clock ─▶ bubble
 //! ```
 
 mod bubble;
@@ -13,26 +13,20 @@ mod executor;
 pub mod keys;
 mod layer;
 mod placement;
+mod plan;
 mod recipe;
 mod schedule;
 mod stage;
 
-use schemars::JsonSchema;
-use serde::Deserialize;
 use serde_json::json;
 use warpsim_model::{Bytes, Random, Summary, Time, Warning};
 
-use self::dispatch::Dispatch;
 use self::executor::{Pace, Progress};
-use self::layer::Layer;
-use self::recipe::Sharding;
-use self::stage::{Memory, Stage};
+use self::plan::Training;
 use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
-use super::transformer::grid::Grid;
 use super::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
 use crate::traffic::host::{Activity, Host};
-use crate::traffic::shuffle::Shuffle;
 use crate::traffic::tally::{Tally, Totals};
 
 pub const ABOUT: &str =
@@ -40,48 +34,6 @@ pub const ABOUT: &str =
 
 /// From this number on, the tally has a sum for each [`Kind`]: the nanoseconds that ranks have lost to it.
 const LOST: u8 = 240;
-
-#[derive(Clone, Copy, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-struct Stragglers {
-    /// How many ranks, drawn at random.
-    count: u64,
-    /// How many times as long they take to compute, as in `1.3`.
-    slowdown: f64,
-}
-
-pub struct Training {
-    grid: Grid,
-    pipeline: schedule::Pipeline,
-    stages: Vec<Stage>,
-    layer: Layer,
-    dispatch: Dispatch,
-    sharding: Sharding,
-    overlaps_data: bool,
-    /// The share of its rate of computing that a rank loses while it communicates.
-    overlap_cost: f64,
-    iterations: u32,
-    /// What a rank sends to the next stage.
-    activation_slice: Bytes,
-    /// Of each place in an expert group, over the mean.
-    loads: Vec<f64>,
-    /// The stragglers are the first so many in this order.
-    order: Shuffle,
-    stragglers: Stragglers,
-    /// Of all ranks in an iteration.
-    tokens: f64,
-    operations: f64,
-    /// Whether computing takes in the traffic of memory.
-    has_memory_traffic: bool,
-    warnings: Vec<Warning>,
-}
-
-impl Training {
-    /// That of the fullest rank.
-    fn memory(&self) -> Memory {
-        self.stages.iter().map(|stage| stage.memory).max_by_key(|it| it.total()).expect("there is a stage")
-    }
-}
 
 impl Program for Training {
     type Progress = Progress;

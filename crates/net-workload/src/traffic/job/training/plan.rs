@@ -1,0 +1,55 @@
+//! All that is fixed about a training job before it runs.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Bytes, Warning};
+
+use super::dispatch::Dispatch;
+use super::layer::Layer;
+use super::recipe::Sharding;
+use super::schedule;
+use super::stage::{Memory, Stage};
+use crate::traffic::job::transformer::grid::Grid;
+use crate::traffic::shuffle::Shuffle;
+
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Stragglers {
+    /// How many ranks, drawn at random.
+    pub(super) count: u64,
+    /// How many times as long they take to compute, as in `1.3`.
+    pub(super) slowdown: f64,
+}
+
+pub struct Training {
+    pub(super) grid: Grid,
+    pub(super) pipeline: schedule::Pipeline,
+    pub(super) stages: Vec<Stage>,
+    pub(super) layer: Layer,
+    pub(super) dispatch: Dispatch,
+    pub(super) sharding: Sharding,
+    pub(super) overlaps_data: bool,
+    /// The share of its rate of computing that a rank loses while it communicates.
+    pub(super) overlap_cost: f64,
+    pub(super) iterations: u32,
+    /// What a rank sends to the next stage.
+    pub(super) activation_slice: Bytes,
+    /// Of each place in an expert group, over the mean.
+    pub(super) loads: Vec<f64>,
+    /// The stragglers are the first so many in this order.
+    pub(super) order: Shuffle,
+    pub(super) stragglers: Stragglers,
+    /// Of all ranks in an iteration.
+    pub(super) tokens: f64,
+    pub(super) operations: f64,
+    /// Whether computing takes in the traffic of memory.
+    pub(super) has_memory_traffic: bool,
+    pub(super) warnings: Vec<Warning>,
+}
+
+impl Training {
+    /// That of the fullest rank.
+    pub(super) fn memory(&self) -> Memory {
+        self.stages.iter().map(|stage| stage.memory).max_by_key(|it| it.total()).expect("there is a stage")
+    }
+}
