@@ -52,6 +52,21 @@ pub struct HostCosts {
     /// The operations that an endpoint computes each second, as a bare number such as `4e14`, or `inf` if computing
     /// is to take no time. Training and inference need it, and so do Chakra nodes that have `num_ops` and no duration.
     pub flops: Option<f64>,
+    /// The same for fused attention in training. Default: `flops`.
+    pub attention_flops: Option<f64>,
+    /// A GPU's memory. A training job that needs more gets a warning. Default: no limit.
+    pub memory: Option<Bytes>,
+    /// How fast a GPU reads and writes its memory, in training and inference. Default: in training, no limit.
+    pub memory_bandwidth: Option<Bandwidth>,
+    /// The library that does collectives.
+    pub library: Library,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Library {
+    /// The share of its rate of computing that a training rank loses while it communicates. Default: `0`.
+    pub overlap_cost: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
