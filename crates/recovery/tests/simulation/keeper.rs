@@ -237,14 +237,15 @@ fn epochs_that_can_commit_nothing_leave_the_last_commit_and_fill_no_disk() {
 #[test]
 fn checkpoints_that_are_never_recorded_fill_no_disk() {
     let mut world = with_rows(Setup::of(5));
+    let records = world.promises.records.len();
     for _ in 0..30 {
         let written = world.promises.files.len();
         assert!(world.run_until(100 * SECOND, |world| world.promises.files.len() > written));
-        world.destroy(HostId(4));
-        world.boot(HostId(4));
-        world.run_for(5 * STEP);
+        world.cut_power();
+        world.boot_all();
     }
-    assert!(world.most_checkpoints(world.hosts()) <= 4);
+    assert_eq!(world.promises.records.len(), records);
+    assert!(world.most_checkpoints(world.hosts()) <= 3);
 }
 
 #[test]
