@@ -293,7 +293,7 @@ impl Manifest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
 pub enum Fault {
-    /// Some of the router's links fail. Nothing tells the router so: it only stops being greeted.
+    /// Some of the router's links fail. If they do so silently, it only stops being greeted.
     Failure,
     /// They work again.
     Repair,

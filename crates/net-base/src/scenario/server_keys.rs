@@ -11,12 +11,19 @@ pub struct ServerKeys {
     pub endpoints: Option<u64>,
     // In `rail-cluster.toml` it shortens a step from 2.413 ms to 1.73. It is off since it is a way of wiring that
     // only some designs have. Turn it on for those. See journal/jobs.md, and docs/jobs.md for the figures.
-    /// Whether a leaf serves the i-th endpoint of many servers, in place of all endpoints of a few. It is for a
-    /// fat tree, a Clos or a Dragonfly+. Default: `false`.
-    pub rails: bool,
+    /// Each leaf serves one rail of many servers, in place of all endpoints of a few. With a number n, a server's i-th endpoint
+    /// is on rail i mod n. `true` gives each a rail of its own. It is for a fat tree, a Clos or a Dragonfly+. Default: `false`.
+    pub rails: Option<Rails>,
     /// A switch inside each server, which carries what its endpoints send each other. It also takes a message to another
     /// rail, if the fabric does not join the two.
     pub scale_up: Option<ScaleUp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(untagged, expecting = "expected true, false or a count")]
+pub enum Rails {
+    Flag(bool),
+    Count(u64),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]

@@ -1,4 +1,4 @@
-//! Servers: runs of consecutive endpoints, with a switch of their own or a rail for each endpoint.
+//! Servers: runs of consecutive endpoints, with a switch of their own, or rails.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use crate::layout::islands::Islands;
 use crate::layout::numbering::Numbering;
 use crate::link::BANDWIDTHS;
 use crate::scenario::keys::Keys;
-use crate::scenario::server_keys::{ScaleUp, ServerKeys};
+use crate::scenario::server_keys::{Rails, ScaleUp, ServerKeys};
 use crate::topology::Topology;
 
 const KEYS: Keys = Keys("servers");
@@ -25,7 +25,8 @@ const FURTHEST_RELAY: u32 = i16::MAX as u32;
 pub struct Servers {
     /// The endpoints in each. Without `[servers]`, an endpoint is a server by itself.
     pub size: u32,
-    has_rails: bool,
+    /// How many rails their endpoints are cabled to, if any.
+    rails: Option<u32>,
     pub scale_up: Option<ScaleUp>,
     /// If their switches have to forward.
     islands: Option<Islands>,
@@ -36,7 +37,8 @@ pub struct Servers {
 impl Servers {
     /// `kind` is that of the topology.
     pub fn new(given: ServerKeys, kind: &str, topology: &dyn Topology) -> Result<Self, Invalid> {
-        let default = (!given.rails && given.scale_up.is_none()).then_some(1);
+        let rails = given.rails.filter(|&rails| rails != Rails::Flag(false));
+        let default = (rails.is_none() && given.scale_up.is_none()).then_some(1);
         let (size, endpoints) =
             (KEYS.count("endpoints", given.endpoints.or(default))?, topology.shape().endpoints);
         if !endpoints.is_multiple_of(size) {
@@ -47,18 +49,8 @@ impl Servers {
             KEYS.within("scale_up.bandwidth", bandwidth, BANDWIDTHS)?;
             KEYS.delay("scale_up.latency", latency)?;
         }
-        if given.rails {
-            if !TREES.contains(&kind) {
-                let fix = format!("leave it out, or use one of {TREES:?}");
-                return Err(KEYS.invalid("rails", format!("a {kind} has no leaves to be rails"), fix));
-            }
-            let leaves = endpoints / topology.endpoints_at(RouterId(0));
-            if !leaves.is_multiple_of(size) {
-                let problem = format!("{leaves} leaves do not divide among {size} rails");
-                return Err(KEYS.invalid("rails", problem, "have a multiple of `servers.endpoints` leaves"));
-            }
-        }
-        Ok(Self { size, has_rails: given.rails, scale_up: given.scale_up, islands: None, numbering: None })
+        let rails = rails.map(|rails| count_rails(rails, size, kind, topology)).transpose()?;
+        Ok(Self { size, rails, scale_up: given.scale_up, islands: None, numbering: None })
     }
 
     /// Learns the endpoints' numbers and whether the switches have to forward, and warns if that does not join all endpoints.
@@ -95,7 +87,7 @@ impl Servers {
         self.position(endpoint) / self.size
     }
 
-    /// An endpoint's place in its server, which is also its rail.
+    /// An endpoint's place in its server. Those with the same place are on the same rail.
     pub fn place_of(&self, endpoint: EndpointId) -> u32 {
         self.position(endpoint) % self.size
     }
@@ -132,16 +124,45 @@ impl Servers {
     }
 
     /// The endpoints of router 0, then of router 1 and so on, unless they are simply numbered in that order. With
-    /// rails, each run of as many leaves as a server has endpoints serves as many servers as a leaf has ports.
+    /// rails, consecutive endpoints are dealt out over a run of as many [segments](segment) as there are rails, until those are full.
     pub fn cabling(&self, topology: &dyn Topology) -> Option<Vec<EndpointId>> {
-        if !self.has_rails {
-            return topology.endpoint_numbers().map(Vec::from);
-        }
-        let (rails, per_leaf) = (self.size, topology.endpoints_at(RouterId(0)));
+        let Some(rails) = self.rails else { return topology.endpoint_numbers().map(Vec::from) };
+        let ports = segment(topology);
         let at = |position: u32| {
-            let (leaf, port) = (position / per_leaf, position % per_leaf);
-            EndpointId((leaf / rails * per_leaf + port) * rails + leaf % rails)
+            let (segment, port) = (position / ports, position % ports);
+            EndpointId((segment / rails * ports + port) * rails + segment % rails)
         };
         Some((0..topology.shape().endpoints).map(at).collect())
     }
+}
+
+/// How many endpoints a part of a tree has that serves one rail. That is a leaf, or a whole pod if no tier joins the pods.
+fn segment(topology: &dyn Topology) -> u32 {
+    let per_leaf = topology.endpoints_at(RouterId(0));
+    let is_apart = |&leaf: &u32| topology.distance(RouterId(0), RouterId(leaf)).is_none();
+    per_leaf * (1..topology.shape().endpoints / per_leaf).find(is_apart).unwrap_or(1)
+}
+
+/// The number of rails that servers of this `size` have, on a topology of this `kind`.
+fn count_rails(given: Rails, size: u32, kind: &str, topology: &dyn Topology) -> Result<u32, Invalid> {
+    if !TREES.contains(&kind) {
+        let fix = format!("leave it out, or use one of {TREES:?}");
+        return Err(KEYS.invalid("rails", format!("a {kind} has no leaves to be rails"), fix));
+    }
+    let rails = match given {
+        Rails::Count(count) => KEYS.count("rails", count)?,
+        Rails::Flag(_) => size,
+    };
+    if !size.is_multiple_of(rails) {
+        let problem = format!("a server's {size} endpoints do not divide among {rails} rails");
+        return Err(KEYS.invalid("rails", problem, format!("use a number that divides {size}")));
+    }
+    let ports = segment(topology);
+    let segments = topology.shape().endpoints / ports;
+    if !segments.is_multiple_of(rails) {
+        let name = if ports == topology.endpoints_at(RouterId(0)) { "leaves" } else { "pods" };
+        let fix = format!("have a multiple of {rails} {name}, or give another number of rails, as in `rails = 4`");
+        return Err(KEYS.invalid("rails", format!("{segments} {name} do not divide among {rails} rails"), fix));
+    }
+    Ok(rails)
 }

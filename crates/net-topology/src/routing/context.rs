@@ -15,7 +15,7 @@ pub trait Switch {
     /// The router's own random numbers.
     fn random(&mut self) -> &mut Random;
 
-    /// Whether the hello protocol still trusts the port's link.
+    /// Whether the router still trusts the port's link.
     fn is_live(&self, port: PortId) -> bool;
 
     /// How congested a port is, in bytes.
@@ -75,7 +75,7 @@ impl<'a> RouteContext<'a> {
         self.switch.random()
     }
 
-    /// Whether the hello protocol still trusts a port's link.
+    /// Whether the router still trusts a port's link.
     #[inline]
     pub fn is_live(&self, port: PortId) -> bool {
         self.switch.is_live(port)

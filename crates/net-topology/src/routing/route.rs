@@ -10,6 +10,7 @@ use super::tie_break;
 use crate::containers::port_set::PortSet;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::layout::addresses::Addresses;
+use crate::layout::placement::Placement;
 use crate::packet::{Header, Leg, Packet};
 use crate::priority::Priorities;
 use crate::state::AnyState;
@@ -58,10 +59,10 @@ impl Routing {
         seed: u64,
         channels: ChannelKeys,
         name: &'static str,
-        rule: Box<dyn AnyRule>,
+        mut rule: Box<dyn AnyRule>,
         topology: &dyn Topology,
         priorities: &Priorities,
-        addresses: &Addresses,
+        placement: &Placement,
     ) -> Result<Self, Invalid> {
         let (traits, shape) = (rule.traits(), topology.shape());
         let uses_waypoints = traits.waypoints_from.is_some();
@@ -84,6 +85,7 @@ impl Routing {
             let problem = format!("on a {} it needs {needed} virtual channels", shape.name);
             Invalid::new("routing.kind", problem, "use \"minimal\"")
         })?;
+        rule.prepare(topology, &placement.numbering);
         Ok(Self {
             name,
             channels: Channels::new(channels, name, classes, priorities)?,
@@ -92,7 +94,7 @@ impl Routing {
             inbound_class: inbound_class as u8,
             waypoints_from: traits.waypoints_from.unwrap_or(u64::MAX),
             salt: mix(seed),
-            addresses: addresses.clone(),
+            addresses: placement.addresses.clone(),
             traits,
             rule,
         })

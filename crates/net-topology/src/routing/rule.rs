@@ -4,8 +4,9 @@ use warpsim_model::Bytes;
 
 use super::context::RouteContext;
 use crate::ids::{PortId, RouterId};
+use crate::layout::numbering::Numbering;
 use crate::state::{AnyState, State};
-use crate::topology::{Paths, Trip};
+use crate::topology::{Paths, Topology, Trip};
 
 /// Which router a packet makes for, and which of the shortest ways there it takes. Virtual channels,
 /// and detours round dead links, are seen to for every rule.
@@ -27,6 +28,10 @@ pub trait Rule: Send + Sync {
     fn is_oblivious(&self) -> bool {
         false
     }
+
+    /// Works out what it needs to know of the wiring, once, before the run.
+    #[doc(hidden)]
+    fn prepare(&mut self, _topology: &dyn Topology, _numbering: &Numbering) {}
 
     /// One of the live ports that [begin a shortest path](RouteContext::next_hops), if there are any. Where the
     /// topology has [only one way on](crate::topology::Topology::sole_hop), the rule may not be asked.
@@ -113,6 +118,7 @@ pub struct Traits {
 #[doc(hidden)]
 pub trait AnyRule: Send + Sync {
     fn traits(&self) -> Traits;
+    fn prepare(&mut self, topology: &dyn Topology, numbering: &Numbering);
     fn start(&self) -> AnyState;
     fn choose(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Option<PortId>;
     fn depart(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Departure;
@@ -129,6 +135,10 @@ impl<R: Rule> AnyRule for R {
             goes_by_entrances: self.goes_by_entrances(),
             reconsiders: self.reconsiders() && self.waypoints_from().is_some(),
         }
+    }
+
+    fn prepare(&mut self, topology: &dyn Topology, numbering: &Numbering) {
+        Rule::prepare(self, topology, numbering);
     }
 
     fn start(&self) -> AnyState {

@@ -4,12 +4,14 @@
 //! *pod*. Routers are numbered tier by tier from the leaves, and group by group. The `i`-th switch of a group is
 //! wired to the `i`-th run of `parents` switches in the group above. A switch's ports that lead up come before
 //! those that lead down, and parallel cables are side by side.
+//!
+//! A tier with no `parents` is left out, with those above it. The groups of the highest tier that remains are then *islands*.
 
 use std::ops::Range;
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::Invalid;
+use warpsim_model::{Invalid, Random};
 
 use super::blueprint::{Blueprint, KEYS};
 use super::fork::Fork;
@@ -30,7 +32,7 @@ pub struct ClosKeys {
     /// 192 leaves with 16 endpoints.
     children: Vec<u64>,
     /// How many switches are above an endpoint, which is 1, and then above a switch of each tier but the top, as in
-    /// `[1, 16, 28]`.
+    /// `[1, 16, 28]`. A 0 leaves that tier out, so `[1, 0]` is a rail-only fabric: leaves with no spine.
     parents: Vec<u64>,
     /// The parallel cables to each of those parents, as in `[1, 1, 2]`. Default: one each.
     links: Option<Vec<u64>>,
@@ -40,6 +42,8 @@ pub struct Clos {
     shape: Shape,
     /// From the leaves up.
     levels: Vec<Level>,
+    /// The leaves of each island, if there are several.
+    island: Option<Divisor>,
 }
 
 /// One tier of switches.
@@ -73,9 +77,10 @@ impl Clos {
             let fix = format!("list from 1 to {MOST_TIERS}, as in [16, 32]");
             return Err(KEYS.invalid("children", format!("there are {tiers} tiers"), fix));
         }
-        let children = by_tier("children", &given.children, tiers)?;
-        let parents = starting_with_one("parents", &given.parents, tiers)?;
-        let cables = starting_with_one("links", &given.links.unwrap_or(vec![1; tiers]), tiers)?;
+        let wired = given.parents.iter().skip(1).position(|&count| count == 0).map_or(tiers, |above| above + 1);
+        let children = by_tier("children", &given.children, tiers, tiers)?;
+        let parents = starting_with_one("parents", &given.parents, tiers, wired)?;
+        let cables = starting_with_one("links", &given.links.unwrap_or(vec![1; tiers]), tiers, wired)?;
         let product = |numbers: &[u32]| numbers.iter().map(|&number| f64::from(number)).product::<f64>();
         let switches = |tier: usize| product(&children[tier + 1..]) * product(&parents[..=tier]);
         let ports_up =
@@ -88,16 +93,16 @@ impl Clos {
             ("topology.children", most(&children)),
         ]);
         let size = Size {
-            routers: (0..tiers).map(switches).sum(),
+            routers: (0..wired).map(switches).sum(),
             endpoints: product(&children),
-            most_ports: (0..tiers).map(|tier| ports_up(tier) + ports_down(tier)).fold(0.0, f64::max),
+            most_ports: (0..wired).map(|tier| ports_up(tier) + ports_down(tier)).fold(0.0, f64::max),
             most_endpoints: children[0],
         };
         // A leaf's endpoints are among the `children`, and have no key of their own.
         let blame = |error| Invalid { key: key.to_owned(), ..error };
         let (routers, endpoints, most_ports) = size.check(key).map_err(blame)?;
         let mut levels: Vec<Level> = Vec::new();
-        for tier in 0..tiers {
+        for tier in 0..wired {
             let first = levels.last().map_or(0, |below| below.routers.end);
             levels.push(Level {
                 routers: first..first + switches(tier) as u32,
@@ -114,8 +119,17 @@ impl Clos {
                 ports_up: ports_up(tier) as u32,
             });
         }
+        let islands = product(&children[wired..]) as u32;
+        // Servers forward between parts that no link joins.
+        if islands > 1 && blueprint.servers.scale_up.is_none() {
+            let problem = format!("nothing joins the network's {islands} parts, so packets between them will be dropped");
+            blueprint.inputs.warn(KEYS.invalid("parents", problem, "give `servers.scale_up`, which forwards them"));
+        }
         let shape = Shape {
-            name: format!("Clos of {tiers} tiers"),
+            name: match islands {
+                1 => format!("Clos of {wired} tiers"),
+                _ => format!("Clos of {wired} tiers in {islands} parts"),
+            },
             key,
             routers,
             endpoints,
@@ -123,9 +137,21 @@ impl Clos {
             most_ports,
             classes: 1,
             endpoint_link: levels[0].link_down,
-            between_clusters: (tiers > 1).then(|| blueprint.latency_of(levels[tiers - 1].link_down)),
+            between_clusters: (wired > 1).then(|| blueprint.latency_of(levels[wired - 1].link_down)),
         };
-        Ok(Self { shape, levels })
+        Ok(Self { shape, island: (islands > 1).then(|| levels[wired - 1].span), levels })
+    }
+
+    /// The ports from a router towards a leaf.
+    #[inline(always)]
+    fn ports_towards(&self, at: RouterId, to: RouterId) -> Range<u32> {
+        if self.are_apart(at, to) { 0..0 } else { self.fork_at(at).ports_towards(to) }
+    }
+
+    /// Whether a router and a leaf are on different islands.
+    #[inline(always)]
+    fn are_apart(&self, at: RouterId, leaf: RouterId) -> bool {
+        self.island.is_some_and(|island| island.split(self.fork_at(at).first_leaf).0 != island.split(leaf.0).0)
     }
 
     /// A router's tier, its group, and its place in that group.
@@ -150,16 +176,17 @@ impl Clos {
     }
 }
 
-fn by_tier(key: &str, given: &[u64], tiers: usize) -> Result<Vec<u32>, Invalid> {
+/// The numbers for the `wired` tiers, of one for each of the `tiers`.
+fn by_tier(key: &str, given: &[u64], tiers: usize, wired: usize) -> Result<Vec<u32>, Invalid> {
     if given.len() != tiers {
         let problem = format!("it has {} numbers, and `children` has {tiers}", given.len());
         return Err(KEYS.invalid(key, problem, "give one for each tier"));
     }
-    given.iter().map(|&number| KEYS.count(key, number)).collect()
+    given[..wired].iter().map(|&number| KEYS.count(key, number)).collect()
 }
 
-fn starting_with_one(key: &str, given: &[u64], tiers: usize) -> Result<Vec<u32>, Invalid> {
-    let numbers = by_tier(key, given, tiers)?;
+fn starting_with_one(key: &str, given: &[u64], tiers: usize, wired: usize) -> Result<Vec<u32>, Invalid> {
+    let numbers = by_tier(key, given, tiers, wired)?;
     if numbers[0] != 1 {
         return Err(KEYS.invalid(key, "an endpoint has one link, to one leaf", "begin the list with 1"));
     }
@@ -214,7 +241,12 @@ impl Topology for Clos {
     }
 
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
-        Some(self.distance_bound(from, to))
+        (!self.are_apart(from, to)).then(|| self.distance_bound(from, to))
+    }
+
+    fn draw_waypoint(&self, at: RouterId, random: &mut Random) -> RouterId {
+        let leaves = self.island.map_or(self.waypoints(), Divisor::get);
+        RouterId(self.fork_at(at).first_leaf / leaves * leaves + random.below(leaves.into()) as u32)
     }
 
     /// Between leaves: up to the lowest tier that has both below it, and down again.
@@ -247,16 +279,17 @@ impl Topology for Clos {
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {
-        PortSet::range(self.fork_at(trip.at).ports_towards(trip.to))
+        PortSet::range(self.ports_towards(trip.at, trip.to))
     }
 
     fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
-        let ports = self.fork_at(at).ports_towards(to);
+        let ports = self.ports_towards(at, to);
         (ports.len() == 1).then_some((PortId(ports.start as u16), 0))
     }
 
+    /// A fork has a way to every leaf.
     fn fork(&self, router: RouterId) -> Option<Fork> {
-        Some(self.fork_at(router))
+        self.island.is_none().then(|| self.fork_at(router))
     }
 
     /// Half of the uplinks of each tier that has more than one group.
@@ -266,6 +299,6 @@ impl Topology for Clos {
             let groups = u64::from(level.width.split(level.routers.len() as u32).0);
             (uplinks(level) / groups * (groups / 2), tier)
         });
-        halves.collect()
+        halves.filter(|_| self.island.is_none()).collect()
     }
 }

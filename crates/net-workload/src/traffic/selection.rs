@@ -33,6 +33,9 @@ pub struct Selection {
     /// So many, drawn from those that no other selection has, such as `endpoints` or `servers`, and ranked in ascending order. They are whole
     /// servers if the number allows that. Default: none.
     random: Option<u64>,
+    /// Only so many of each server, as in `64` for racks of 72: its first, or those from the place that `first` has in its own. `stride` then steps
+    /// within a server, and `count` and `random` still count endpoints. Default: all.
+    per_server: Option<u64>,
 }
 
 /// The network's endpoints, and which of them have been given to an entry.
@@ -87,7 +90,7 @@ impl<'a> Pool<'a> {
         let is_spaced = given.first.or(given.count).or(given.stride).is_some();
         match (&given.list, &given.file, given.random) {
             (None, None, None) => self.evenly_spaced(given, keys),
-            (Some(list), None, None) if !is_spaced => {
+            (Some(list), None, None) if !is_spaced && given.per_server.is_none() => {
                 let mut spans = Vec::new();
                 let read =
                     list.iter().try_for_each(|item| endpoint_list::add_spans(&item.to_string(), &mut spans));
@@ -96,15 +99,18 @@ impl<'a> Pool<'a> {
                 })?;
                 self.listed(spans, keys, "list")
             }
-            (None, Some(path), None) if !is_spaced => {
+            (None, Some(path), None) if !is_spaced && given.per_server.is_none() => {
                 let spans = endpoint_list::parse(&text_file::read(keys, "file", path, inputs)?);
                 self.listed(spans.map_err(|flaw| flaw.blame(keys, "file", path))?, keys, "file")
             }
-            (None, None, Some(count)) if !is_spaced => self.draw(keys.count("random", count)?, keys, random),
+            (None, None, Some(count)) if !is_spaced => {
+                let per_server = self.places(given.per_server, (0, 1), keys)?;
+                self.draw(keys.count("random", count)?, per_server, keys, random)
+            }
             _ => Err(Invalid::new(
                 keys.0,
                 "it selects endpoints in more than one way",
-                "give just one of `list`, `file` and `random`, or else `first`, `count` and `stride`",
+                "give just one of `list`, `file` and `random`, or else `first`, `count` and `stride`; a list takes no `per_server`",
             )),
         }
     }
@@ -115,7 +121,15 @@ impl<'a> Pool<'a> {
         let first = keys.member("first", given.first.unwrap_or(0), "endpoint", numbers)?;
         let stride = keys.count("stride", given.stride.unwrap_or(1))?;
         let mut all = Members::evenly_spaced(first, stride, (numbers - first).div_ceil(stride));
-        if self.numbering.has_gaps() {
+        let place_of = |endpoint| Some(self.numbering.position(endpoint)? % self.per_server);
+        let mut from_first = self.endpoints().filter(|endpoint| endpoint.0 >= first);
+        let start = given.per_server.and_then(|_| from_first.next()).and_then(place_of).unwrap_or(0);
+        if let Some(count) = self.places(given.per_server, (start, stride), keys)? {
+            let places = Members::evenly_spaced(start, stride, count);
+            let has_place = |&it: &EndpointId| place_of(it).is_some_and(|it| places.rank_of(EndpointId(it)).is_some());
+            let chosen = self.endpoints().filter(|endpoint| endpoint.0 >= first).filter(has_place);
+            all = Members::listed(chosen.collect()).expect("a network's endpoints are distinct");
+        } else if self.numbering.has_gaps() {
             let present = self.endpoints().filter(|&endpoint| all.rank_of(endpoint).is_some());
             all = Members::listed(present.collect()).expect("a network's endpoints are distinct");
         }
@@ -136,6 +150,21 @@ impl<'a> Pool<'a> {
         Ok(all)
     }
 
+    /// `per_server`, if a server has so many places from a `start` on, a `stride` apart.
+    fn places(&self, per_server: Option<u64>, (start, stride): (u32, u32), keys: Keys) -> Result<Option<u32>, Invalid> {
+        let Some(wanted) = per_server else { return Ok(None) };
+        let (wanted, size) = (keys.count("per_server", wanted)?, self.per_server);
+        let most = (size - start).div_ceil(stride);
+        if wanted > most {
+            let problem = match most == size {
+                true => format!("`servers.endpoints` is only {size}"),
+                false => format!("a server of {size} has only {most} from place {start} on, in steps of {stride}"),
+            };
+            return Err(keys.invalid("per_server", problem, format!("use {most} at most")));
+        }
+        Ok(Some(wanted))
+    }
+
     fn listed(&self, spans: Vec<Span>, keys: Keys, key: &str) -> Result<Members, Invalid> {
         if spans.is_empty() {
             return Err(keys.invalid(key, "no endpoint is selected", "list one at least"));
@@ -153,11 +182,17 @@ impl<'a> Pool<'a> {
         })
     }
 
-    fn draw(&self, count: u32, keys: Keys, random: &mut Random) -> Result<Members, Invalid> {
-        let together = if count.is_multiple_of(self.per_server) { self.per_server } else { 1 };
+    fn draw(&self, count: u32, per_server: Option<u32>, keys: Keys, random: &mut Random) -> Result<Members, Invalid> {
+        let unit = if per_server.is_some() || count.is_multiple_of(self.per_server) { self.per_server } else { 1 };
+        let together = per_server.unwrap_or(unit);
+        if !count.is_multiple_of(together) {
+            let problem = format!("{count} endpoints do not divide into {together} of each server");
+            return Err(keys.invalid("random", problem, "use a multiple of `per_server`"));
+        }
         let all = Vec::from_iter(self.endpoints());
         let is_free = |unit: &&[EndpointId]| unit.iter().all(|endpoint| !self.taken.contains(endpoint));
-        let units = Vec::from_iter(all.chunks_exact(together as usize).filter(is_free));
+        let units = all.chunks_exact(unit as usize).map(|unit| &unit[..together as usize]);
+        let units = Vec::from_iter(units.filter(is_free));
         let available = units.len() as u32 * together;
         if count > available {
             let whole = if together > 1 { " in whole servers" } else { "" };

@@ -31,12 +31,12 @@ pub struct Blueprint {
     /// and far flows share queues, so a delay that they all aim for should follow from this.
     pub queue_delay: Time,
     /// Among routers with credits: the time that the endpoint's link takes to send what one of its buffers holds. A longer
-    /// queue backs up into the links of other flows. There is none under a routing with waypoints, which needs such queues to find other ways.
+    /// queue backs up into the links of other flows.
     pub buffer_time: Option<Time>,
     /// Whether switches trim packets.
     pub trims: bool,
     /// `transport.window`, or one and a half times what an endpoint can send in the base round trip, and at least five
-    /// packets more than that. Where load may send packets by way of waypoints, it goes by `queue_delay` instead.
+    /// packets more than that.
     pub window: Bytes,
     /// The size on the wire of a full packet.
     pub packet: u32,

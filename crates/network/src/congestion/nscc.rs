@@ -26,7 +26,7 @@ const REFERENCE_PICOSECONDS: f64 = 12e6;
 pub struct NsccKeys {
     /// The queueing delay that it aims for. Default: the round trip that a default queue is sized for, or the path's own
     /// if that is longer; with trimming, three quarters of that. Among routers with credits it is at most the time of half a buffer,
-    /// down to a quarter of that round trip, unless the routing has waypoints.
+    /// down to a quarter of that round trip.
     target_delay: Option<Time>,
     /// The weight of a new delay in the average delay. Default: `0.0125`.
     delay_gain: Option<f64>,

@@ -151,7 +151,7 @@ impl FromScenario for Network {
                 rule,
                 &*topology,
                 &priorities,
-                &placement.addresses,
+                &placement,
             )?,
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
@@ -197,6 +197,7 @@ impl FromScenario for Network {
             network.routing.waypoints_from,
         );
         let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.faults.foresee(&mut dead, &network.placement);
         network.circuits.foresee(&mut dead);
         network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
@@ -246,8 +247,8 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours =
-            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
+        let has_detours = self.hello.is_some() || !self.circuits.are_none() || !self.routing.detours.are_none();
+        let detours = if has_detours { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
@@ -304,7 +305,7 @@ impl FromScenario for Network {
 
 fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
     let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
-    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let name = kinds.controls.select(&protocol.chosen_control(given), congestion::KEYS)?.0.name;
     let is_read = kinds.telemetry_readers.contains(&name);
     if is_read && given.router.kind != RouterKind::Ethernet {
         let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");

@@ -1,6 +1,8 @@
 //! The messages that an endpoint has yet to send, and its window to each destination.
 //!
-//! Messages leave in the order of their creation, except that those whose window is full step aside.
+//! Messages leave in the order of their creation, except that one which has to wait holds up no other destination. It steps
+//! aside if its window is full. If its path is slower than the endpoint's link, it would only wait in the routers, so
+//! destinations then take turns, packet by packet.
 
 use std::collections::VecDeque;
 
@@ -16,6 +18,7 @@ use super::windows::Windows;
 use crate::containers::capacity::ReleaseSpare;
 use crate::containers::portable_map::PortableMap;
 use crate::credits::signal::Signal;
+use crate::design::shortest_path;
 use crate::event::{Event, Manifest};
 use crate::ids::EndpointId;
 use crate::report::{Message, Observation};
@@ -24,6 +27,8 @@ use crate::{Context, Network};
 /// A destination is unreachable once the packets that were given up with no acknowledgement in between would fill its
 /// window so often, counting each transmission, and they are not all just late. By default that is four windows, one after another.
 const UNANSWERED_WINDOWS: u128 = 32;
+/// So many destinations take turns at most. Messages for others wait in their order.
+const MOST_TURNS: usize = 64;
 
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -32,8 +37,10 @@ struct BlockedFlows {
     window: u64,
     /// By destination. No list is empty.
     messages: PortableMap<EndpointId, Backlog>,
-    /// The destinations whose first message has room again. They go first, being older.
+    /// The destinations whose first message has room, in the order of their turns. They go first, being older.
     resumed: VecDeque<EndpointId>,
+    /// Whether all messages step aside, to take turns.
+    takes_turns: bool,
     /// For some of those destinations, what has happened since the last acknowledgement.
     silences: PortableMap<EndpointId, Silence>,
 }
@@ -47,6 +54,16 @@ struct Silence {
 }
 
 impl BlockedFlows {
+    fn new(window: u64) -> Box<Self> {
+        Box::new(Self { window, ..Self::default() })
+    }
+
+    fn set_aside(&mut self, message: Outgoing, source: EndpointId, network: &Network) {
+        let destination = message.destination;
+        let messages = self.messages.entry(destination, Backlog::default);
+        messages.push(message, Flow { source, destination: Some(destination) }, network);
+    }
+
     #[cold]
     #[inline(never)]
     fn end_silence(&mut self, destination: EndpointId) {
@@ -84,7 +101,39 @@ pub struct Outbox {
 impl Outbox {
     #[inline(always)]
     pub fn push(&mut self, message: Outgoing, source: EndpointId, network: &Network) {
+        if network.links.mixed {
+            self.consider_turns(message.destination, source, network);
+        }
         self.queue.push(message, Flow { source, destination: None }, network);
+    }
+
+    /// Has destinations take turns until none has anything left, if a new message or the one in front has a slower path.
+    #[inline(never)]
+    fn consider_turns(&mut self, destination: EndpointId, source: EndpointId, network: &Network) {
+        let (front, blocked) = (self.queue.front().map(|message| message.destination), self.blocked.as_deref());
+        let has_rivals = blocked.map_or(front.is_some_and(|front| front != destination), |it| !it.takes_turns);
+        let resumed = blocked.and_then(|blocked| blocked.resumed.front().copied());
+        if has_rivals && resumed.or(front).into_iter().chain([destination]).any(|to| narrows([source, to], network)) {
+            let window = network.window_of(source);
+            self.blocked.get_or_insert_with(|| BlockedFlows::new(window)).takes_turns = true;
+        }
+    }
+
+    /// Sets messages aside for their turns, as far as there are turns to be had.
+    fn deal_turns(&mut self, source: EndpointId, network: &Network) {
+        let Some(blocked) = self.blocked.as_mut().filter(|blocked| blocked.takes_turns) else { return };
+        while let Some(&message) = self.queue.front() {
+            let destination = message.destination;
+            if blocked.messages.get(destination).is_none() {
+                if blocked.resumed.len() >= MOST_TURNS {
+                    break;
+                } else if self.windows.have_room(message.next_piece(&network.transport), blocked.window) {
+                    blocked.resumed.push_back(destination);
+                }
+            }
+            self.queue.pop(network);
+            blocked.set_aside(message, source, network);
+        }
     }
 
     #[inline(always)]
@@ -108,6 +157,7 @@ impl Outbox {
 
     #[inline(never)]
     fn peek_past_full_windows(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {
+        self.deal_turns(source, network);
         let transport = &network.transport;
         if let Some(blocked) = &self.blocked
             && let Some(&destination) = blocked.resumed.front()
@@ -123,10 +173,8 @@ impl Outbox {
             if !would_overtake && self.windows.have_room(message.next_piece(transport), window) {
                 return Some(message.next_piece(transport));
             }
-            let blocked =
-                self.blocked.get_or_insert_with(|| Box::new(BlockedFlows { window, ..Default::default() }));
-            let blocked = blocked.messages.entry(destination, Backlog::default);
-            blocked.push(self.queue.pop(network)?, Flow { source, destination: Some(destination) }, network);
+            let message = self.queue.pop(network)?;
+            self.blocked.get_or_insert_with(|| BlockedFlows::new(window)).set_aside(message, source, network);
         }
     }
 
@@ -229,7 +277,7 @@ impl Outbox {
         self.blocked.take_if(|blocked| blocked.messages.is_empty());
     }
 
-    /// Whether any message has stepped aside for its window.
+    /// Whether any message has stepped aside, and so may wait for its window.
     #[inline]
     pub fn awaits_room(&self) -> bool {
         self.blocked.is_some()
@@ -242,6 +290,12 @@ impl Outbox {
         let queues = std::iter::once(&self.queue).chain(set_aside);
         queues.flat_map(|queue| queue.messages(network)).filter(|message| message.packets_sent == 0)
     }
+}
+
+/// Whether the path between two endpoints has a link that is built slower than its first.
+fn narrows(ends: [EndpointId; 2], network: &Network) -> bool {
+    let path = shortest_path::links(ends, &*network.topology, &network.placement).unwrap_or_default();
+    path.iter().any(|&link| network.links.full_rate(link) < network.links.full_rate(path[0]))
 }
 
 /// Has a message counted as failed: by its destination, if that knows of it.

@@ -78,10 +78,8 @@ impl Detour {
 /// What a connection knows of its path.
 pub struct Path {
     pub round_trip: Time,
-    /// The network's longest, if the routing ever sends its packets by way of a waypoint.
+    /// The longest, if its packets can go by way of a waypoint. Only its timeout goes by that before one has.
     pub by_waypoint: Time,
-    /// Whether load decides if the routing does so. Its sender hears of that only after such a round trip.
-    pub may_stray: bool,
     /// How much of a round trip goes on transmitting.
     pub on_wires: Time,
     /// The sum of its links' queue times.
@@ -92,9 +90,9 @@ pub struct Path {
 pub struct Paths {
     costs: Costs,
     /// `transport.base_rtt`.
-    given: Option<Time>,
+    pub given: Option<Time>,
     /// Whether packets may go anywhere by way of waypoints, and whether even those between two ends at one router may.
-    pub has_waypoints: bool,
+    has_waypoints: bool,
     leaves_own_router: bool,
     /// If they do so even in an idle network: their longest round trip. A waypoint can double all of a path but the links of its ends.
     always_by_waypoint: Option<Time>,
@@ -134,16 +132,6 @@ impl Paths {
         let detour = Time(self.costs.most().total.0.saturating_mul(detour_links.into()));
         let longest = self.always_by_waypoint.unwrap_or(self.longest);
         self.given.map_or([least, longest.saturating_add(detour).min(LONGEST_DELAY)], |given| [given; 2])
-    }
-
-    /// The round trip that many connections go by whatever their paths, if there is one.
-    pub fn common_round_trip(&self) -> Option<Time> {
-        self.given.or(self.always_by_waypoint)
-    }
-
-    /// Whether load decides if a packet goes by way of a waypoint.
-    pub fn may_stray(&self) -> bool {
-        self.has_waypoints && self.always_by_waypoint.is_none()
     }
 
     /// The round trip that a port with this `link` is built for: that of six such links, if they were of an ordinary
@@ -196,14 +184,10 @@ impl Paths {
         let ((cost, queues), _) = shortest.max(live).max(met).unwrap_or_default();
         let own = self.costs.round_trip(cost).min(LONGEST_DELAY);
         let may_go_anywhere = self.has_waypoints && (from.0 != to.0 || self.leaves_own_router);
-        let by_waypoint = self.given.unwrap_or(if may_go_anywhere { own.max(self.longest) } else { own });
-        let always = self.always_by_waypoint.filter(|_| may_go_anywhere);
-        let round_trip = self.given.unwrap_or(own.max(always.unwrap_or_default()));
-        let may_stray = may_go_anywhere && self.may_stray();
+        let longest = self.always_by_waypoint.unwrap_or(self.longest);
         Path {
-            round_trip,
-            by_waypoint,
-            may_stray,
+            round_trip: self.given.unwrap_or(own),
+            by_waypoint: self.given.unwrap_or(if may_go_anywhere { own.max(longest) } else { own }),
             on_wires: cost.on_wires,
             queues,
             detour: way.detour.after_search(found),

@@ -9,7 +9,7 @@ use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
 use crate::event::{Event, Fault};
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::layout::placement::Placement;
+use crate::layout::placement::{Node, Placement};
 use crate::link_layer::spans::{coalesce, is_within};
 use crate::scenario::keys::{HORIZON, Keys};
 use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
@@ -21,10 +21,15 @@ const STREAMS: u64 = 1 << 32;
 const MOST_OUTAGES: u64 = 1 << 20;
 const MOST_FLAPS: u64 = 1000;
 
+/// Some times for each end of some links.
+type Timetable = BTreeMap<(LpId, PortId), Vec<Range<Time>>>;
+
 #[derive(Default)]
 pub struct Faults {
-    /// When each end of each link is down. Faults that overlap make one outage.
-    outages: BTreeMap<(LpId, PortId), Vec<Range<Time>>>,
+    /// When each is down. Faults that overlap make one outage.
+    outages: Timetable,
+    /// When a link between routers has no signal either, which both see.
+    without_signal: Timetable,
     events: BTreeSet<(LpId, Time, Fault)>,
     /// When each of the scenario's `[[faults]]` is due.
     pub due: Vec<Time>,
@@ -39,9 +44,10 @@ impl Faults {
         placement: &Placement,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
-        let mut planner = Planner { faults: Self::default(), topology, placement };
+        let mut planner = Planner { faults: Self::default(), topology, placement, is_silent: false };
         for (number, fault) in (0..).zip(&given.faults) {
             let path = format!("faults.{number}");
+            planner.is_silent = fault.silent.unwrap_or(given.hello.is_some());
             planner.add(fault, Keys(&path), Random::new(given.seed, STREAMS + number))?;
             planner.faults.due.push(fault.at);
             if !matches!(fault.kind, FaultKind::LinkDown | FaultKind::RouterDown) {
@@ -61,7 +67,8 @@ impl Faults {
                 format!("it needs {lacks}"),
             ));
         }
-        planner.faults.outages.values_mut().for_each(coalesce);
+        let Self { outages, without_signal, .. } = &mut planner.faults;
+        outages.values_mut().chain(without_signal.values_mut()).for_each(coalesce);
         Ok(planner.faults)
     }
 
@@ -85,7 +92,25 @@ impl Faults {
     }
 
     pub fn is_down(&self, lp: LpId, port: PortId, time: Time) -> bool {
-        self.outages.get(&(lp, port)).is_some_and(|outages| is_within(outages, time))
+        lists(&self.outages, (lp, port), time)
+    }
+
+    pub fn lacks_signal(&self, end: (LpId, PortId), time: Time) -> bool {
+        lists(&self.without_signal, end, time)
+    }
+
+    /// Whether a link loses its signal at just this time, or gets it back.
+    pub fn signal_changes(&self, end: (LpId, PortId), time: Time) -> bool {
+        self.lacks_signal(end, time) != (time > Time::ZERO && self.lacks_signal(end, time - Time(1)))
+    }
+
+    /// Adds the times at which routers' ports have no signal to those at which they are `dead`.
+    pub fn foresee(&self, dead: &mut BTreeMap<(RouterId, PortId), Vec<Range<Time>>>, placement: &Placement) {
+        for (&(lp, port), spans) in &self.without_signal {
+            if let Node::Router(router) = placement.node(lp) {
+                dead.entry((router, port)).or_default().extend_from_slice(spans);
+            }
+        }
     }
 
     /// The first time at which a fault happens in one timetable and not in the other, or [`Time::MAX`].
@@ -104,15 +129,14 @@ impl Faults {
         self.outages.keys().map(|&(lp, _)| lp).chain(self.events.iter().map(|&(lp, ..)| lp))
     }
 
-    /// The first time at which a port is down in one timetable and up in the other, or [`Time::MAX`].
-    pub fn first_difference_at(&self, other: &Self, (lp, port): (LpId, PortId)) -> Time {
-        let outages =
-            [self, other].into_iter().filter_map(|faults| faults.outages.get(&(lp, port))).flatten();
-        let edges = outages.flat_map(|outage| [outage.start, outage.end]);
-        edges
-            .filter(|&time| self.is_down(lp, port, time) != other.is_down(lp, port, time))
-            .min()
-            .unwrap_or(Time::MAX)
+    /// The first time at which a port is down, or has no signal, in only one of two timetables; or [`Time::MAX`].
+    pub fn first_difference_at(&self, other: &Self, end: (LpId, PortId)) -> Time {
+        let first = |pair @ [one, other]: [&Timetable; 2]| {
+            let spans = pair.into_iter().filter_map(|timetable| timetable.get(&end)).flatten();
+            let edges = spans.flat_map(|span| [span.start, span.end]);
+            edges.filter(|&time| lists(one, end, time) != lists(other, end, time)).min().unwrap_or(Time::MAX)
+        };
+        first([&self.outages, &other.outages]).min(first([&self.without_signal, &other.without_signal]))
     }
 
     /// Each port that is ever down, and when.
@@ -121,10 +145,16 @@ impl Faults {
     }
 }
 
+fn lists(timetable: &Timetable, end: (LpId, PortId), time: Time) -> bool {
+    timetable.get(&end).is_some_and(|spans| is_within(spans, time))
+}
+
 struct Planner<'a> {
     faults: Faults,
     topology: &'a dyn Topology,
     placement: &'a Placement,
+    /// Whether the fault that is being added is.
+    is_silent: bool,
 }
 
 impl Planner<'_> {
@@ -239,6 +269,9 @@ impl Planner<'_> {
         for (router, port) in far.map(|wire| (wire.router, wire.port)).into_iter().chain([(router, port)]) {
             let lp = self.placement.router_lp(router);
             self.take_down(lp, port, outage);
+            if far.is_some() && !self.is_silent {
+                self.faults.without_signal.entry((lp, port)).or_default().push(outage.clone());
+            }
             self.faults.events.extend([(lp, outage.start, Fault::Failure), (lp, outage.end, Fault::Repair)]);
         }
     }

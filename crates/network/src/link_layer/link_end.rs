@@ -50,7 +50,7 @@ pub struct LinkEnd {
     /// Whether the link can lose or delay a packet: by corrupting it, or through one of the scenario's faults or circuits.
     /// With telemetry all count as such, since their packets too need the slower way out.
     pub fragile: bool,
-    /// Whether the hello protocol has given up on it, or its circuit is dark or about to be.
+    /// Whether it has lost its signal, the hello protocol has given up on it, or its circuit is dark or about to be.
     pub dead: bool,
     /// At how many edges of the measuring window its [meter](crate::link_layer::meter) has been read.
     pub edges_passed: u8,

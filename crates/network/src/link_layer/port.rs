@@ -104,8 +104,8 @@ pub struct PortCounters {
     large_peak: u64,
     /// How many packets found no credit.
     pub stalls: u32,
-    #[serde(skip)]
-    padding: u32,
+    /// How many were marked for its queue.
+    pub marked: u32,
     /// [`Port::waiting`], however large.
     pub waiting: u64,
 }

@@ -11,7 +11,7 @@ use crate::Network;
 use crate::ids::PortId;
 use crate::layout::placement::Node;
 use crate::link_layer::link::{BIT_PICOSECONDS_PER_BYTE, Link};
-use crate::link_layer::port::{Far, Port};
+use crate::link_layer::port::{Far, Port, PortCounters};
 use crate::report::rounding::roughly;
 
 /// A link is full if it sends for this share of the measuring window.
@@ -67,7 +67,8 @@ statistics! {
         /// The longest that any link sent for, in the whole run.
         pub(super) most_sending: Max<Time>,
         most_starved: Max<Option<StarvedLink>>,
-        /// Of those that ran at just the rate of their credits, from the start of some traffic until their last packet.
+        /// Of those that ran at just the rate of their credits, from the start of some traffic until their last packet; and
+        /// those that marked packets, since the senders that they slow wait for no credit.
         most_throttled: Max<Option<StarvedLink>>,
     }
 }
@@ -91,7 +92,7 @@ impl BottleneckTally {
     pub fn add(
         &mut self,
         name: LinkName,
-        (port, stalls): (&Port, u32),
+        (port, counters): (&Port, &PortCounters),
         measured_bytes: u64,
         window: Window,
         network: &Network,
@@ -107,17 +108,19 @@ impl BottleneckTally {
             Node::Router(_) => network.router.credit_unit,
             Node::Endpoint(_) => buffer,
         };
-        let stalled = f64::from(stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
-        if port.far == Far::Router && rate < ENOUGH_CREDIT && stalled >= LEAST_SHARE_STALLED && !is_full {
+        let stalled = f64::from(counters.stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
+        if port.far == Far::Router && rate < ENOUGH_CREDIT && !is_full {
             let (needs, round_trip) =
                 (Time((in_all.0 as f64 / rate) as u64), sending_time(link.pipe.into(), link));
             let starved = StarvedLink { needs, pipe: link.pipe, buffer, round_trip, name };
-            self.add_starved(starved, rate, port.free_at, network);
+            if stalled >= LEAST_SHARE_STALLED || counters.marked > 0 {
+                self.add_starved((starved, counters.marked > 0), rate, port.free_at, network);
+            }
         }
     }
 
     /// Adds a link that last sent at `end`, unless it has shown that it uses enough channels at that `rate` each.
-    fn add_starved(&mut self, link: StarvedLink, rate: f64, end: Time, network: &Network) {
+    fn add_starved(&mut self, (link, has_marked): (StarvedLink, bool), rate: f64, end: Time, network: &Network) {
         let starts = network.traffic_scopes.iter().map(|scope| scope.start).filter(|&start| start < end);
         let channels_busy = starts.map(|start| link.needs.0 as f64 / (end - start).0 as f64);
         let most = network.routing.channels.all_of(0).len() as f64;
@@ -126,7 +129,7 @@ impl BottleneckTally {
             self.most_starved.record(Some(link));
             let is_throttled =
                 { channels_busy }.any(|busy| (ENOUGH_CREDIT..1.0 / ENOUGH_CREDIT).contains(&(busy / used)));
-            self.most_throttled.record(is_throttled.then_some(link));
+            self.most_throttled.record((is_throttled || has_marked).then_some(link));
         }
     }
 }

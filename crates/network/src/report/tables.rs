@@ -145,7 +145,7 @@ fn measure(
     let bytes = counters.meter.measured_bytes(port, window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.last_sending.record(port.free_at);
-    output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
+    output.statistics.bottleneck.add(name, (port, counters), bytes, window, network);
     bytes
 }
 

@@ -1,4 +1,4 @@
-//! The hello protocol, by which a router finds out that a link has failed or has been repaired.
+//! How a router finds out that a link has failed or has been repaired: by its signal, or else by the hello protocol.
 //!
 //! Every router sends greeting number `k` to all its neighbours at `k` × `every`, from 1 on.
 //!
@@ -62,6 +62,11 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
     let Network { topology, links, .. } = network;
     let out = far_end(&**topology, router, port)?;
     Some(links[out.link].latency.max(links[topology.wire(out.router, out.port)?.link].latency))
+}
+
+/// Whether a router needs no hellos to know that it should avoid a port.
+fn is_plainly_dead(port: &LinkEnd, network: &Network, now: Time) -> bool {
+    network.circuits.is_avoided(port.far_end(), now) || network.faults.lacks_signal(port.far_end(), now)
 }
 
 /// One router's side of the protocol.
@@ -136,14 +141,14 @@ impl HelloState {
         );
         *heard = sequence;
         if self.has_given_up {
-            port.dead = port.dead && network.circuits.is_avoided(port.far_end(), now);
+            port.dead = port.dead && is_plainly_dead(port, network, now);
         }
         Ok(())
     }
 
-    /// Holds dead the ports whose circuits are to be avoided, beside those that have fallen silent.
+    /// Holds dead the ports that have no signal or whose circuits are to be avoided, beside those that have fallen silent.
     #[cold]
-    pub fn on_reconfiguration(
+    pub fn on_change_of_links(
         &mut self,
         me: RouterId,
         ports: &mut [impl DerefMut<Target = LinkEnd>],
@@ -151,15 +156,14 @@ impl HelloState {
         now: Time,
     ) {
         for (id, port) in (0..).map(PortId).zip(ports) {
-            let Some(latency) =
-                slower_direction(me, id, network).filter(|_| network.circuits.has(port.far_end()))
-            else {
-                continue;
+            let may_change = |_: &Time| {
+                network.circuits.has(port.far_end()) || network.faults.signal_changes(port.far_end(), now)
             };
+            let Some(latency) = slower_direction(me, id, network).filter(may_change) else { continue };
             let is_silent = network
                 .hello
                 .is_some_and(|it| now.0 / it.every.0 >= it.verdict_round(self.heard[id.index()], latency));
-            port.dead = is_silent || network.circuits.is_avoided(port.far_end(), now);
+            port.dead = is_silent || is_plainly_dead(port, network, now);
             self.has_given_up |= is_silent;
         }
     }

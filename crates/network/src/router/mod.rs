@@ -213,10 +213,10 @@ impl Router {
             Event::Fault(Fault::DuplicateCredit) => {
                 (self.ports.duplicates_next_credit, self.is_express) = (true, false)
             }
-            Event::Fault(Fault::Reconfiguration) => {
-                self.hello.on_reconfiguration(self.id, &mut self.ports.all, network, cx.now())
+            Event::Fault(Fault::Failure | Fault::Repair | Fault::Reconfiguration) => {
+                self.hello.on_change_of_links(self.id, &mut self.ports.all, network, cx.now())
             }
-            Event::Fault(Fault::Failure | Fault::Repair | Fault::StaleHello) => {}
+            Event::Fault(Fault::StaleHello) => {}
             _ => return Err(event.unexpected_at("a router")),
         }
         Ok(())

@@ -179,6 +179,8 @@ impl Ports {
         self.spend_credit(hop);
         let marked;
         let packet = if network.marking.is_some() && self.marks(packet, hop, network, cx) {
+            let count = &mut self.counters[hop.output.index()].marked;
+            *count = count.saturating_add(1);
             marked = packet.marked();
             &marked
         } else {

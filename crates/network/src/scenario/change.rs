@@ -79,7 +79,7 @@ impl<'a> Differences<'a> {
         let is_local = is_local && new.placement.slicing.is_none();
         let affected = is_local.then(|| old.faults.lps().chain(new.faults.lps()).collect());
         let flight = new.links.kinds().iter().map(|link| link.latency + link.delay).max();
-        let foresight = match new.hello.and(new.placement.slicing.as_ref()).and(flight) {
+        let foresight = match new.placement.slicing.as_ref().and(flight) {
             Some(flight) => new.faults.first_difference(&old.faults).saturating_sub(flight),
             None => Time::MAX,
         };

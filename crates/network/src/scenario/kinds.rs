@@ -6,7 +6,7 @@ use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
 use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, hpcc, nscc, rccc, swift};
-use crate::routing::rules::{adaptive, minimal, progressive, spray, two_choices, ugal, valiant};
+use crate::routing::rules::{adaptive, destination, minimal, progressive, spray, two_choices, ugal, valiant};
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
 use crate::scenario::key_set::{Both, KeySet};
@@ -66,6 +66,7 @@ impl Kinds {
         .topology("graph", graph::ABOUT, graph::Graph::new)
         .routing("minimal", minimal::ABOUT, minimal::Minimal::new)
         .routing("ecmp", minimal::ABOUT_ECMP, minimal::Minimal::new)
+        .routing("destination", destination::ABOUT, destination::Destination::new)
         .routing("spray", spray::ABOUT, spray::Spray::new)
         .routing("adaptive", adaptive::ABOUT, adaptive::Adaptive::new)
         .routing("two-choices", two_choices::ABOUT, two_choices::TwoChoices::new)

@@ -45,7 +45,7 @@ pub struct Scenario {
     #[serde(default)]
     pub(crate) transport: Transport,
     /// Routers greet their neighbours for ever, and route round a link that falls silent. Without this table
-    /// nobody finds out that a link is down.
+    /// they see a link lose its signal at once, unless its fault is `silent`.
     pub(crate) hello: Option<Hello>,
     /// Groups endpoints into servers. Without this table each is by itself.
     #[serde(default)]
@@ -395,6 +395,9 @@ pub struct Fault {
     pub at: Time,
     /// For `link-down`, `router-down`: when it works again. Default: never.
     pub repair_at: Option<Time>,
+    /// For `link-down`, `router-down`: whether the link keeps its signal, so that only `[hello]` can find out. Otherwise its routers
+    /// go round it at once. Default: `true` with `[hello]`, and else `false`.
+    pub silent: Option<bool>,
     /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this, `endpoint` or `random`. Default:
     /// none.
     pub routers: Option<Vec<NumberOrText>>,

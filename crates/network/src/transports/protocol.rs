@@ -4,19 +4,20 @@ use warpsim_model::Bytes;
 
 use crate::congestion::Protocol;
 use crate::scenario::registry::{KindChoice, KindTable};
-use crate::scenario::{self, LoadBalancing};
+use crate::scenario::{self, LoadBalancing, RouterKind, Scenario};
 
 /// Which of the NIC's mechanisms a transport uses. It is asked only while a network is built, so it costs a packet nothing.
 pub trait TransportProtocol: Sync {
     /// The congestion controls that are made for this suit it too.
     fn family(&self) -> Protocol;
 
-    /// The default of `transport.congestion_control`.
-    fn congestion_control(&self) -> &'static str;
+    /// The default of `transport.congestion_control` among these `routers`.
+    fn congestion_control(&self, routers: RouterKind) -> &'static str;
 
     /// That key's table, or else its default's.
-    fn chosen_control(&self, given: &scenario::Transport) -> KindTable {
-        given.congestion_control.clone().unwrap_or(KindChoice::named(self.congestion_control())).table
+    fn chosen_control(&self, given: &Scenario) -> KindTable {
+        let default = KindChoice::named(self.congestion_control(given.router.kind));
+        given.transport.congestion_control.clone().unwrap_or(default).table
     }
 
     /// The default of `transport.load_balancing`.

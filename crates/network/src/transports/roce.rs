@@ -4,7 +4,7 @@ use warpsim_model::Bytes;
 
 use super::protocol::{Retransmission, TransportProtocol};
 use crate::congestion::Protocol;
-use crate::scenario::{self, LoadBalancing, Recovery};
+use crate::scenario::{self, LoadBalancing, Recovery, RouterKind};
 
 pub struct Roce;
 
@@ -13,8 +13,12 @@ impl TransportProtocol for Roce {
         Protocol::Roce
     }
 
-    fn congestion_control(&self) -> &'static str {
-        "dcqcn"
+    /// Among credit routers `dcqcn` cuts so far that a flood leaves its link idle.
+    fn congestion_control(&self, routers: RouterKind) -> &'static str {
+        match routers {
+            RouterKind::Ethernet => "dcqcn",
+            RouterKind::Credit => "dctcp",
+        }
     }
 
     fn load_balancing(&self) -> LoadBalancing {

@@ -4,7 +4,7 @@ use warpsim_model::Bytes;
 
 use super::protocol::{Retransmission, TransportProtocol};
 use crate::congestion::Protocol;
-use crate::scenario::{self, LoadBalancing};
+use crate::scenario::{self, LoadBalancing, RouterKind};
 
 const DEFAULT_ACK_EVERY: Bytes = Bytes(16_384);
 
@@ -15,7 +15,7 @@ impl TransportProtocol for UltraEthernet {
         Protocol::Uet
     }
 
-    fn congestion_control(&self) -> &'static str {
+    fn congestion_control(&self, _: RouterKind) -> &'static str {
         "nscc"
     }
 

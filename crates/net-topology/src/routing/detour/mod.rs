@@ -1,4 +1,4 @@
-//! Shortest paths round the links that the hello protocol has declared dead, and round dark circuits.
+//! Shortest paths round the links that routers hold to be dead, and round dark circuits.
 //!
 //! A router that has no live way on becomes the *origin* of a detour, and each hop of the detour finds the
 //! same path from that origin again. What the [searches](search) learn is cached, which changes no answer.

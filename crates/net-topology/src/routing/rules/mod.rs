@@ -1,6 +1,7 @@
 //! The built-in routing rules.
 
 pub mod adaptive;
+pub mod destination;
 pub mod minimal;
 pub mod progressive;
 pub mod spray;

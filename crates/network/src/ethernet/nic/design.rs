@@ -107,9 +107,6 @@ struct Sort {
     rate: Bandwidth,
     standard: Time,
     buffer: Option<Bytes>,
-    /// Whether packets [may stray](Path::may_stray), and none is known to have. The window then covers the standard round trip at least, or else those on the
-    /// long way would fill it. The network's longest would make it depend on links that no packet takes.
-    may_stray: bool,
 }
 
 /// Profiles for consecutive [steps](step_of) of the round trip. Each step has one for each sort of NIC, so that the steps
@@ -117,7 +114,7 @@ struct Sort {
 struct Ladder {
     steps: [u32; 2],
     sorts: u32,
-    /// By kind of link: the sort of a NIC that has it. If packets may stray, the next is for connections whose do.
+    /// By kind of link: the sort of a NIC that has it.
     sort_of: Vec<u32>,
 }
 
@@ -156,10 +153,9 @@ impl NicDesign {
             .transpose()?;
         let batch = if protocol == Protocol::Uet { BATCH.0.div_ceil(packet.into()) } else { 1 };
         let spare = SPARE_PACKETS.max(batch + 1) * u64::from(packet);
-        let blueprint = |Sort { rate: link, standard, buffer, may_stray }: Sort, round_trip: Time| {
+        let blueprint = |Sort { rate: link, standard, buffer }: Sort, round_trip: Time| {
             let queue_delay = standard.max(round_trip);
-            let covered = if may_stray { queue_delay } else { round_trip };
-            let held = bytes_in(covered, link * links_of_flow).min(LARGEST_WINDOW.0);
+            let held = bytes_in(round_trip, link * links_of_flow).min(LARGEST_WINDOW.0);
             let window = (held * 3 / 2).max(held + spare);
             congestion::Blueprint {
                 protocol,
@@ -173,25 +169,24 @@ impl NicDesign {
                 mtu: parts.transport.mtu,
             }
         };
-        let table = transport.chosen_control(given);
+        let table = transport.chosen_control(scenario);
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
             let buffer =
-                (has_credits && !paths.has_waypoints).then(|| Bytes(parts.links[link].most_held.into()));
+                has_credits.then(|| Bytes(parts.links[link].most_held.into()));
             let (rate, standard) = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
-            let sort = Sort { rate, standard, buffer, may_stray: false };
+            let sort = Sort { rate, standard, buffer };
             let known = sorts.iter().position(|&other| other == sort);
             sort_of[link.index()] = known.unwrap_or(sorts.len()) as u32;
             if known.is_none() {
                 sorts.push(sort);
-                sorts.extend(paths.may_stray().then_some(Sort { may_stray: true, ..sort }));
             }
         }
         let (steps @ [least, most], mut profiles) = (paths.round_trips(parts).map(step_of), Vec::new());
         for step in least..=most {
-            let common = paths.common_round_trip().filter(|&time| step_of(time) == step);
+            let common = paths.given.filter(|&time| step_of(time) == step);
             for &sort in &sorts {
                 let blueprint = blueprint(sort, common.unwrap_or(time_of(step)));
                 let (control, ack_delay) = ((kind.build)(&keys, &blueprint)?, blueprint.queue_delay * 2);
@@ -201,11 +196,8 @@ impl NicDesign {
             }
         }
         let longest = paths.longest;
-        let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None, may_stray: false };
-        let fastest = blueprint(
-            sorts.iter().copied().fold(least, Ord::max),
-            paths.common_round_trip().unwrap_or(longest),
-        );
+        let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None };
+        let fastest = blueprint(sorts.iter().copied().fold(least, Ord::max), longest);
         let needs = profiles[0].control.needs();
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
@@ -278,22 +270,19 @@ impl NicDesign {
     ) -> Terms {
         let queue_time =
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
-        let Path { round_trip, by_waypoint, may_stray, on_wires, queues, detour } =
+        let Path { round_trip, by_waypoint, on_wires, queues, detour } =
             self.paths.between(ends, now, way, queue_time, parts);
         let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
         let usual = least.max(by_waypoint * 2).saturating_add(queues);
-        let may_stray = may_stray && !way.has_waypoints;
-        let slowest_round_trip = by_waypoint.max(round_trip);
-        let round_trip = if way.has_waypoints { slowest_round_trip } else { round_trip };
+        let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
         Terms {
-            slowest_round_trip,
+            slowest_round_trip: by_waypoint,
             way: Way { detour, ..way },
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(
                 parts.placement.attachment(at, 0, parts.topology).2,
                 round_trip,
-                may_stray,
             ),
         }
     }
@@ -320,10 +309,9 @@ impl NicDesign {
     }
 
     /// For a connection with this round trip, at the NIC that has this `link` into the first plane.
-    fn profile_for(&self, link: LinkKind, round_trip: Time, may_stray: bool) -> ProfileId {
+    fn profile_for(&self, link: LinkKind, round_trip: Time) -> ProfileId {
         let Ladder { steps: [least, most], sorts, ref sort_of } = self.ladder;
-        let sort = sort_of[link.index()] + u32::from(may_stray);
-        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort)
+        ProfileId((step_of(round_trip).clamp(least, most) - least) * sorts + sort_of[link.index()])
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! Routing a frame at the switch that it is about to be sent to, in order to send it to the slice that has its output.
 //!
-//! A sender can't see which of that switch's ports are dead. But the verdicts of the hello protocol follow from the
+//! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
 use warpsim_model::{Link, Random, Time};

@@ -172,8 +172,8 @@ impl Switch {
             Event::Greeting(Greeting { port, sequence }) => {
                 self.hello.on_greeting(port, sequence, &mut self.ports[port.index()], network, cx.now())?;
             }
-            Event::Fault(Fault::Reconfiguration) => {
-                self.hello.on_reconfiguration(self.id, &mut self.ports, network, cx.now())
+            Event::Fault(Fault::Failure | Fault::Repair | Fault::Reconfiguration) => {
+                self.hello.on_change_of_links(self.id, &mut self.ports, network, cx.now())
             }
             Event::Fault(_) => {}
             _ => return Err(event.unexpected_at("an Ethernet switch")),
