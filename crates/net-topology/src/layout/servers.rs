@@ -161,8 +161,13 @@ fn count_rails(given: Rails, size: u32, kind: &str, topology: &dyn Topology) -> 
     let segments = topology.shape().endpoints / ports;
     if !segments.is_multiple_of(rails) {
         let name = if ports == topology.endpoints_at(RouterId(0)) { "leaves" } else { "pods" };
-        let fix = format!("have a multiple of {rails} {name}, or give another number of rails, as in `rails = 4`");
-        return Err(KEYS.invalid("rails", format!("{segments} {name} do not divide among {rails} rails"), fix));
+        let fix =
+            format!("have a multiple of {rails} {name}, or give another number of rails, as in `rails = 4`");
+        return Err(KEYS.invalid(
+            "rails",
+            format!("{segments} {name} do not divide among {rails} rails"),
+            fix,
+        ));
     }
     Ok(rails)
 }

@@ -93,12 +93,14 @@ pub struct Blueprint {
     pub largest_packet: Bytes,
     /// The smallest `router.buffer` between routers.
     pub buffer: Bytes,
+    /// Whether senders slow down before such a buffer is full, as `uet` and `roce` do among routers with credits.
+    pub has_short_queues: bool,
 }
 
 impl Blueprint {
     #[doc(hidden)]
-    pub fn new(largest_packet: Bytes, buffer: Bytes) -> Self {
-        Self { largest_packet, buffer }
+    pub fn new(largest_packet: Bytes, buffer: Bytes, has_short_queues: bool) -> Self {
+        Self { largest_packet, buffer, has_short_queues }
     }
 }
 

@@ -77,7 +77,8 @@ impl Clos {
             let fix = format!("list from 1 to {MOST_TIERS}, as in [16, 32]");
             return Err(KEYS.invalid("children", format!("there are {tiers} tiers"), fix));
         }
-        let wired = given.parents.iter().skip(1).position(|&count| count == 0).map_or(tiers, |above| above + 1);
+        let wired =
+            given.parents.iter().skip(1).position(|&count| count == 0).map_or(tiers, |above| above + 1);
         let children = by_tier("children", &given.children, tiers, tiers)?;
         let parents = starting_with_one("parents", &given.parents, tiers, wired)?;
         let cables = starting_with_one("links", &given.links.unwrap_or(vec![1; tiers]), tiers, wired)?;
@@ -122,8 +123,14 @@ impl Clos {
         let islands = product(&children[wired..]) as u32;
         // Servers forward between parts that no link joins.
         if islands > 1 && blueprint.servers.scale_up.is_none() {
-            let problem = format!("nothing joins the network's {islands} parts, so packets between them will be dropped");
-            blueprint.inputs.warn(KEYS.invalid("parents", problem, "give `servers.scale_up`, which forwards them"));
+            let problem = format!(
+                "nothing joins the network's {islands} parts, so packets between them will be dropped"
+            );
+            blueprint.inputs.warn(KEYS.invalid(
+                "parents",
+                problem,
+                "give `servers.scale_up`, which forwards them",
+            ));
         }
         let shape = Shape {
             name: match islands {
@@ -151,7 +158,8 @@ impl Clos {
     /// Whether a router and a leaf are on different islands.
     #[inline(always)]
     fn are_apart(&self, at: RouterId, leaf: RouterId) -> bool {
-        self.island.is_some_and(|island| island.split(self.fork_at(at).first_leaf).0 != island.split(leaf.0).0)
+        self.island
+            .is_some_and(|island| island.split(self.fork_at(at).first_leaf).0 != island.split(leaf.0).0)
     }
 
     /// A router's tier, its group, and its place in that group.

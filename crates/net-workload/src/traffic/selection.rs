@@ -126,7 +126,8 @@ impl<'a> Pool<'a> {
         let start = given.per_server.and_then(|_| from_first.next()).and_then(place_of).unwrap_or(0);
         if let Some(count) = self.places(given.per_server, (start, stride), keys)? {
             let places = Members::evenly_spaced(start, stride, count);
-            let has_place = |&it: &EndpointId| place_of(it).is_some_and(|it| places.rank_of(EndpointId(it)).is_some());
+            let has_place =
+                |&it: &EndpointId| place_of(it).is_some_and(|it| places.rank_of(EndpointId(it)).is_some());
             let chosen = self.endpoints().filter(|endpoint| endpoint.0 >= first).filter(has_place);
             all = Members::listed(chosen.collect()).expect("a network's endpoints are distinct");
         } else if self.numbering.has_gaps() {
@@ -151,14 +152,21 @@ impl<'a> Pool<'a> {
     }
 
     /// `per_server`, if a server has so many places from a `start` on, a `stride` apart.
-    fn places(&self, per_server: Option<u64>, (start, stride): (u32, u32), keys: Keys) -> Result<Option<u32>, Invalid> {
+    fn places(
+        &self,
+        per_server: Option<u64>,
+        (start, stride): (u32, u32),
+        keys: Keys,
+    ) -> Result<Option<u32>, Invalid> {
         let Some(wanted) = per_server else { return Ok(None) };
         let (wanted, size) = (keys.count("per_server", wanted)?, self.per_server);
         let most = (size - start).div_ceil(stride);
         if wanted > most {
             let problem = match most == size {
                 true => format!("`servers.endpoints` is only {size}"),
-                false => format!("a server of {size} has only {most} from place {start} on, in steps of {stride}"),
+                false => {
+                    format!("a server of {size} has only {most} from place {start} on, in steps of {stride}")
+                }
             };
             return Err(keys.invalid("per_server", problem, format!("use {most} at most")));
         }
@@ -182,8 +190,15 @@ impl<'a> Pool<'a> {
         })
     }
 
-    fn draw(&self, count: u32, per_server: Option<u32>, keys: Keys, random: &mut Random) -> Result<Members, Invalid> {
-        let unit = if per_server.is_some() || count.is_multiple_of(self.per_server) { self.per_server } else { 1 };
+    fn draw(
+        &self,
+        count: u32,
+        per_server: Option<u32>,
+        keys: Keys,
+        random: &mut Random,
+    ) -> Result<Members, Invalid> {
+        let unit =
+            if per_server.is_some() || count.is_multiple_of(self.per_server) { self.per_server } else { 1 };
         let together = per_server.unwrap_or(unit);
         if !count.is_multiple_of(together) {
             let problem = format!("{count} endpoints do not divide into {together} of each server");

@@ -137,6 +137,8 @@ pub struct Needs {
     pub trimming: bool,
     /// Receivers that share out their links.
     pub grants: Option<Grants>,
+    /// Buffers that hold a queue of this delay, which it aims for by its key `target_delay`.
+    pub queue: Option<Time>,
 }
 
 /// How a receiver grants bytes to the flows that ask, in turn. When none asks, the others get some too.

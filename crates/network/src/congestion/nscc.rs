@@ -215,7 +215,7 @@ impl Control for Nscc {
     type State = Window;
 
     fn needs(&self) -> Needs {
-        Needs { marks: true, ..Needs::default() }
+        Needs { marks: true, queue: Some(Time(self.target as u64)), ..Needs::default() }
     }
 
     fn start(&self, now: Time) -> Window {

@@ -80,7 +80,7 @@ impl Control for Rccc {
     type State = Credit;
 
     fn needs(&self) -> Needs {
-        Needs { marks: false, trimming: true, grants: Some(self.grants) }
+        Needs { trimming: true, grants: Some(self.grants), ..Needs::default() }
     }
 
     fn start(&self, _: Time) -> Credit {

@@ -76,10 +76,11 @@ impl FromScenario for Network {
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
+        let has_short_queues = protocol.is_some() && !is_ethernet;
         let rule = |router: &RouterDesign| {
             let buffer =
                 Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
-            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer))
+            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer, has_short_queues))
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
@@ -247,7 +248,8 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let has_detours = self.hello.is_some() || !self.circuits.are_none() || !self.routing.detours.are_none();
+        let has_detours =
+            self.hello.is_some() || !self.circuits.are_none() || !self.routing.detours.are_none();
         let detours = if has_detours { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),

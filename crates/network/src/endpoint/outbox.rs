@@ -110,10 +110,14 @@ impl Outbox {
     /// Has destinations take turns until none has anything left, if a new message or the one in front has a slower path.
     #[inline(never)]
     fn consider_turns(&mut self, destination: EndpointId, source: EndpointId, network: &Network) {
-        let (front, blocked) = (self.queue.front().map(|message| message.destination), self.blocked.as_deref());
-        let has_rivals = blocked.map_or(front.is_some_and(|front| front != destination), |it| !it.takes_turns);
+        let (front, blocked) =
+            (self.queue.front().map(|message| message.destination), self.blocked.as_deref());
+        let has_rivals =
+            blocked.map_or(front.is_some_and(|front| front != destination), |it| !it.takes_turns);
         let resumed = blocked.and_then(|blocked| blocked.resumed.front().copied());
-        if has_rivals && resumed.or(front).into_iter().chain([destination]).any(|to| narrows([source, to], network)) {
+        if has_rivals
+            && resumed.or(front).into_iter().chain([destination]).any(|to| narrows([source, to], network))
+        {
             let window = network.window_of(source);
             self.blocked.get_or_insert_with(|| BlockedFlows::new(window)).takes_turns = true;
         }

@@ -120,7 +120,13 @@ impl BottleneckTally {
     }
 
     /// Adds a link that last sent at `end`, unless it has shown that it uses enough channels at that `rate` each.
-    fn add_starved(&mut self, (link, has_marked): (StarvedLink, bool), rate: f64, end: Time, network: &Network) {
+    fn add_starved(
+        &mut self,
+        (link, has_marked): (StarvedLink, bool),
+        rate: f64,
+        end: Time,
+        network: &Network,
+    ) {
         let starts = network.traffic_scopes.iter().map(|scope| scope.start).filter(|&start| start < end);
         let channels_busy = starts.map(|start| link.needs.0 as f64 / (end - start).0 as f64);
         let most = network.routing.channels.all_of(0).len() as f64;

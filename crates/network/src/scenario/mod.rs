@@ -301,7 +301,7 @@ pub struct Transport {
     /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`.
     pub connections: Option<Connections>,
     /// For `uet`, `roce`: when a connection may send. Give a name, or a table with that `kind` and any of its keys. Default:
-    /// `nscc` under `uet`, and `dcqcn` under `roce`.
+    /// `nscc` under `uet`. Under `roce` it is `dcqcn`, or `dctcp` among routers with credits.
     pub congestion_control: Option<KindChoice>,
     /// For `uet`, `roce`: one round trip for every connection to start from, and every default queue to hold.
     /// Default: each connection takes that of its own path, when idle.

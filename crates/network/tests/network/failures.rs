@@ -1,4 +1,4 @@
-//! Links and routers that fail, and the hello protocol.
+//! Links and routers that fail, and how routers find out.
 
 use crate::study::*;
 
@@ -7,8 +7,8 @@ const STREAM: &str = "messages = 1000, size = '1200B', load = 0.5";
 #[test]
 fn every_routing_detours_while_a_path_exists() {
     // Each design stays connected without any two of its links.
-    for (seed, study) in every_design().iter().enumerate() {
-        let study = study.with(HELLO).with(UNRELIABLE).with(&format!("seed = {seed}"));
+    for ((seed, study), hello) in every_design().iter().enumerate().flat_map(|it| [(it, HELLO), (it, "")]) {
+        let study = study.with(hello).with(UNRELIABLE).with(&format!("seed = {seed}"));
         let study = study.fault("kind = 'link-down', at = '0us', random = 2");
         let outcome =
             study.traffic("kind = 'uniform', start = '4us', messages = 30, size = '1200B', load = 0.2").run();
@@ -47,6 +47,46 @@ fn a_link_loses_packets_until_its_greetings_are_missed() {
     // The greetings of 50, 60 and 70 µs are lost, which the timer of 80 µs finds.
     assert_eq!([lossy[0][0], lossy[lossy.len() - 1][0]], [45_000_000, 79_000_000]);
     assert_eq!(outcome.count("packet_latency_ps/max"), 1000 * (20 + 3 * 50 + 4 * 30) + PACKET_PS);
+}
+
+/// A flow across a link that is down from 45 to 95 µs, on each kind of fabric. It goes round a ring, or by a spine.
+fn flows_across_an_outage(fault: &str) -> [Study; 4] {
+    let fault = format!("kind = 'link-down', at = '45us', repair_at = '95us', {fault}");
+    let ring = mesh("[2, 2]").fault(&format!("{fault} routers = [0, 1]")).flow(0, 1, STREAM);
+    let tree = Study::new("topology = { kind = 'clos', children = [1, 3], parents = [1, 2] }");
+    let tree = tree.fault(&format!("{fault} routers = [1, 3]")).flow(0, 1, STREAM);
+    [ethernet(&ring), ethernet(&tree), ring, tree.with("routing.kind = 'spray'")]
+}
+
+#[test]
+fn routers_go_round_a_link_for_just_as_long_as_it_has_no_signal() {
+    for (hello, fault) in [("", ""), ("hello = { every = '10us', dead_after = 9 }", "silent = false,")] {
+        for (study, share) in flows_across_an_outage(fault).into_iter().zip([1.0, 0.5, 1.0, 0.5]) {
+            let outcome = study.with(hello).check();
+            // Only what was already queued is lost. The flow has 250 packets in those 50 µs.
+            assert!(outcome.delivered_everything() && outcome.count("packets/dropped") < 5, "{study}");
+            assert_near(outcome.real("packets/detoured"), 250.0 * share, 0.25);
+        }
+    }
+}
+
+#[test]
+fn without_hellos_a_silent_failure_is_never_noticed() {
+    for study in flows_across_an_outage("silent = true,") {
+        let outcome = study.run();
+        assert!(outcome.count("packets/dropped") > 10 && outcome.count("packets/detoured") == 0, "{study}");
+    }
+}
+
+#[test]
+fn a_greeting_that_was_under_way_does_not_revive_a_link_without_signal() {
+    let study = mesh("[2, 2]").with(UNRELIABLE).with(HELLO).with("links.latency.local = '900ns'");
+    let faults = "faults = [
+        { kind = 'link-down', routers = [0, 2], at = '1us', repair_at = '20us' },
+        { kind = 'link-down', routers = [0, 1], at = '40.5us', silent = false },
+    ]";
+    let flow = study.with(faults).flow(0, 1, &format!("{STREAM}, start = '40.5us'"));
+    assert!(flow.run().delivered_everything());
 }
 
 #[test]

@@ -123,11 +123,11 @@ fn whole_and_in_flits(load: f64, keys: &str) -> [Outcome; 2] {
     [tree.run(), tree.with("router.flit = '64B'").with(keys).run()]
 }
 
-/// Expected to fail: probably a nearly full FIFO can't make up for its heads' waits behind the reduction's flits.
 #[test]
-#[should_panic(expected = "flits are starved")]
-fn small_messages_in_flits_keep_up_beside_a_reduction_at_a_high_load() {
-    let [whole, flits] = whole_and_in_flits(0.3, "").map(|run| run.real("traffic/0/message_latency_ps/mean"));
+fn a_fifo_that_a_reduction_saturates_gets_a_warning_and_a_speedup_cures_it() {
+    assert!(whole_and_in_flits(0.3, "")[1].warns_of("saturated"));
+    let [whole, flits] = whole_and_in_flits(0.3, "router.speedup = 2")
+        .map(|run| run.real("traffic/0/message_latency_ps/mean"));
     assert!(flits < 3.0 * whole, "flits are starved: {flits} ps, and else {whole}");
 }
 

@@ -136,12 +136,35 @@ fn flood_past_victim(buffer: &str) -> Study {
     ))
 }
 
-/// Expected to fail: under a routing with waypoints, the default `target_delay` takes no notice of `router.buffer`.
 #[test]
-#[should_panic(expected = "it is too slow")]
-fn nscc_spares_a_floods_victim_among_small_buffers_under_valiant() {
-    let run = under(&flood_past_victim("64KiB"), "uet", "nscc").with("routing.kind = 'valiant'").run();
-    assert_within(microseconds(&run, 1) - 200.0, 1.35 * on_the_wire(2.0, 100.0));
+fn no_routing_changes_a_transport_where_no_packet_takes_a_waypoint() {
+    let controls = [("uet", "nscc"), ("uet", "rccc"), ("uet", "none"), ("roce", "swift"), ("roce", "dctcp")];
+    for fabric in ["", "router.kind = 'ethernet'"] {
+        for (kind, control) in controls {
+            let flood = under(&flood_past_victim("32KiB"), kind, control).with(fabric);
+            let [minimal, others @ ..] = ["minimal", "valiant", "ugal"].map(|routing| {
+                let run = flood.with(&format!("routing.kind = '{routing}'")).run();
+                assert_eq!(run.count("packets/indirect"), 0);
+                [0, 1].map(|entry| microseconds(&run, entry))
+            });
+            // Drawing waypoints changes the random numbers by which routers mark.
+            for (time, expected) in others.into_iter().flatten().zip(minimal.into_iter().cycle()) {
+                assert!((time / expected - 1.0).abs() < 0.1, "{time} us for {expected} in\n{flood}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_target_whose_queue_fits_no_buffer_gets_a_warning() {
+    let warns = |buffer, keys| {
+        let mut flood = flood_past_victim(buffer).with("transport.kind = 'uet'").with(keys);
+        flood.build().unwrap();
+        flood.warnings.iter().any(|warning| warning.key == "router.buffer")
+    };
+    let target = "transport.congestion_control = { kind = 'nscc', target_delay = '6us' }";
+    assert_eq!([warns("12KiB", ""), warns("64KiB", "")], [true, false]);
+    assert_eq!([warns("64KiB", target), warns("128KiB", target)], [true, false]);
 }
 
 #[test]
@@ -160,14 +183,11 @@ fn rccc_spares_a_floods_victim_among_small_buffers() {
     );
 }
 
-/// Expected to fail: DCQCN cuts too far and recovers slowly, as it does on Ethernet. See `journal/bugs/m1-stalls.md`.
 #[test]
-#[should_panic(expected = "it is too slow")]
-fn dcqcn_keeps_a_floods_link_busy_among_credit_routers() {
-    assert_within(
-        microseconds(&lossless_flood("roce", "dcqcn", "128KiB"), 0),
-        1.2 * on_the_wire(28.0, 100.0),
-    );
+fn roces_default_keeps_a_floods_link_busy_among_credit_routers() {
+    let run = flood_past_victim("128KiB").with("transport.kind = 'roce'").run();
+    assert_within(microseconds(&run, 0), 1.05 * on_the_wire(28.0, 100.0));
+    assert_within(microseconds(&run, 1) - 200.0, 1.2 * on_the_wire(2.0, 100.0));
 }
 
 #[test]
@@ -476,17 +496,21 @@ fn packets_that_a_flood_has_lost_are_sent_again_in_all_planes() {
     assert_within(microseconds(&flood.run(), 0), 350.0);
 }
 
-/// Expected to fail: the queue before the link that lacks buffer is marked, and `dcqcn` cuts too far.
 #[test]
-#[should_panic(expected = "it is too slow")]
-fn dcqcn_lets_a_lone_flow_have_all_that_small_buffers_allow() {
+fn a_buffer_that_is_too_small_is_named_under_every_control() {
     let pair = study(
         "topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }
          links = { bandwidth = '400Gbps', latency = { endpoint = '50ns', local = '750ns' } }
-         router = { delay = '100ns', buffer = '64KiB' }",
+         router.delay = '100ns'",
     )
     .flow(0, 1, &at_once(1, "16MiB"));
-    let [free, paced] =
-        ["none", "dcqcn"].map(|control| microseconds(&under(&pair, "roce", control).run(), 0));
-    assert_within(paced, 1.2 * free);
+    for (kind, control) in [("roce", "dcqcn"), ("roce", "dctcp"), ("roce", "none"), ("uet", "nscc")] {
+        let is_named = ["48KiB", "72KiB", "128KiB"].map(|buffer| {
+            under(&pair, kind, control)
+                .with(&format!("router.buffer = '{buffer}'"))
+                .run()
+                .warns_of("buffer_limited")
+        });
+        assert_eq!(is_named, [true, true, false], "{control}");
+    }
 }

@@ -51,7 +51,7 @@ pub fn every_design() -> Vec<Study> {
              endpoints_per_router = 2, global_links_per_router = {globals} }}"
         )
     };
-    let direct = ["minimal", "spray", "adaptive", "two-choices"];
+    let direct = ["minimal", "destination", "spray", "adaptive", "two-choices"];
     let by_waypoints = ["valiant", "ugal"];
     let with_waypoints = [
         DRAGONFLY.to_owned(),

@@ -137,7 +137,9 @@ fn add_fault(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) 
         3..6 if scenario.routers > 4 => json!({ "kind": "link-down", "random": 1, "repair_at": repair_at }),
         _ => json!({ "kind": "router-down", "router": router, "repair_at": repair_at }),
     };
-    insert(dice, &mut keys["faults"], merge(fault, json!({ "at": picoseconds(time) })));
+    let may_be_silent = !fault["repair_at"].is_null();
+    let silent = Dice::new(time, "is silent").maybe(0.5, |dice| dice.chance(0.5)).filter(|_| may_be_silent);
+    insert(dice, &mut keys["faults"], merge(fault, json!({ "at": picoseconds(time), "silent": silent })));
 }
 
 fn move_faults(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) {

@@ -91,11 +91,13 @@ fn dealing_order(topology: &dyn Topology, router: RouterId) -> Vec<PortId> {
 fn strides(topology: &dyn Topology) -> Vec<u64> {
     let (shape, has_endpoints) = (topology.shape(), |&router: &RouterId| topology.endpoints_at(router) > 0);
     let routers = (0..shape.routers).map(RouterId);
-    let mut found = Vec::from_iter(routers.clone().map(|router| has_endpoints(&router).then_some((0_u32, 1))));
+    let mut found =
+        Vec::from_iter(routers.clone().map(|router| has_endpoints(&router).then_some((0_u32, 1))));
     let mut waiting = VecDeque::from_iter(routers.filter(has_endpoints).map(|router| (router, (0, 1))));
     while let Some((child, (tier, stride))) = waiting.pop_front() {
         let is_above = |router: &RouterId| found[router.index()].is_none_or(|(other, _)| other > tier);
-        let parents = BTreeSet::from_iter(wires(topology, child).map(|(_, wire)| wire.router).filter(is_above));
+        let parents =
+            BTreeSet::from_iter(wires(topology, child).map(|(_, wire)| wire.router).filter(is_above));
         // A longer stride would give all destinations the same turn.
         let stride = Some(stride * parents.len() as u64).filter(|&stride| stride < shape.endpoints.into());
         for parent in parents {

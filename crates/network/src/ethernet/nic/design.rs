@@ -174,8 +174,7 @@ impl NicDesign {
         let (mut sorts, mut sort_of) = (Vec::new(), vec![0; parts.links.kinds().len()]);
         for link in parts.links.numbers().filter(|&link| parts.links[link].tier == Tier::Endpoint) {
             let standard = time_of(step_of(paths.standard_round_trip(link, parts)));
-            let buffer =
-                has_credits.then(|| Bytes(parts.links[link].most_held.into()));
+            let buffer = has_credits.then(|| Bytes(parts.links[link].most_held.into()));
             let (rate, standard) = (parts.links.full_rate(link), given.base_rtt.unwrap_or(standard));
             let sort = Sort { rate, standard, buffer };
             let known = sorts.iter().position(|&other| other == sort);
@@ -280,10 +279,7 @@ impl NicDesign {
             way: Way { detour, ..way },
             on_wires,
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
-            profile: self.profile_for(
-                parts.placement.attachment(at, 0, parts.topology).2,
-                round_trip,
-            ),
+            profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
     }
 
@@ -321,7 +317,12 @@ impl NicDesign {
 
     /// How the NIC that has this `link` grants, to all its connections alike.
     pub fn grants(&self, link: LinkKind) -> Option<&Grants> {
-        self.profile(ProfileId(self.ladder.sort_of[link.index()])).grants.as_ref()
+        self.nearest_profile(link).grants.as_ref()
+    }
+
+    /// That of the shortest round trip, at the NIC that has this `link`.
+    pub fn nearest_profile(&self, link: LinkKind) -> &Profile {
+        self.profile(ProfileId(self.ladder.sort_of[link.index()]))
     }
 
     pub fn expects_marks_on_arrival(&self) -> bool {

@@ -1,10 +1,12 @@
 //! Warnings of a transport that does not suit its fabric.
 
-use warpsim_model::{Inputs, Invalid};
+use warpsim_model::{Bytes, Inputs, Invalid};
 
 use super::design::NicDesign;
 use crate::ethernet::parts::Parts;
+use crate::ethernet::path::bytes_in;
 use crate::ethernet::switch::features::Features;
+use crate::link_layer::link::Tier;
 use crate::scenario::{RouterKind, Scenario};
 
 pub fn warn(given: &Scenario, nic: &NicDesign, parts: Parts, inputs: &mut dyn Inputs) {
@@ -94,4 +96,23 @@ pub fn warn(given: &Scenario, nic: &NicDesign, parts: Parts, inputs: &mut dyn In
             inputs.warn(Invalid::new(key, problem, fix));
         }
     }
+    if has_credits && let Some(warning) = queue_without_room(nic, parts) {
+        inputs.warn(warning);
+    }
+}
+
+/// Among routers with credits, a queue that is longer than a buffer backs up into the links of other flows.
+fn queue_without_room(nic: &NicDesign, Parts { links, .. }: Parts) -> Option<Invalid> {
+    links.numbers().filter(|&link| links[link].tier == Tier::Endpoint).find_map(|link| {
+        let (delay, rate) = (nic.nearest_profile(link).control.needs().queue?, links.full_rate(link));
+        let (queue, buffer) = (Bytes(bytes_in(delay, rate)), Bytes(links[link].most_held.into()));
+        (queue > buffer).then(|| {
+            let problem = format!(
+                "\"{}\" aims for a queue of {queue}, and a buffer holds {buffer}, so a flood holds up the traffic around it",
+                nic.control_name
+            );
+            let fix = format!("raise it, or lower `transport.congestion_control.target_delay` from {delay} to {}", rate.time_for(Bytes(buffer.0 / 2)));
+            Invalid::new("router.buffer", problem, fix)
+        })
+    })
 }

@@ -52,6 +52,14 @@ fn routing(dice: &mut Dice, topology: &Topology) -> Value {
     json!({ "kind": kind, "bias": bias })
 }
 
+/// Makes some of the routing that keeps to shortest paths static.
+pub fn route_by_destination(dice: &mut Dice, routing: &mut Value) {
+    if SHORTEST_PATH_ROUTINGS.iter().chain(&["ecmp"]).any(|&kind| routing["kind"] == kind) && dice.chance(0.4)
+    {
+        routing["kind"] = json!("destination");
+    }
+}
+
 /// Gives waypoints to some of the topologies that seldom have them, and makes some of a dragonfly's UGAL progressive.
 pub fn vary_routing(dice: &mut Dice, topology: &Topology, routing: &mut Value) {
     if !topology.has_indirect_routes && dice.chance(0.12) {

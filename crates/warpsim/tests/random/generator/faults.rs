@@ -57,6 +57,14 @@ fn stale_hello(dice: &mut Dice, topology: &Topology, keys: &Value) -> Option<Val
         .then(|| json!({ "kind": "stale-hello", "router": dice.index(topology.routers) }))
 }
 
+/// Says of some failures whether they are silent.
+pub fn vary_silence(dice: &mut Dice, faults: &mut Value) {
+    let is_failure = |fault: &&mut Value| fault["kind"] == "link-down" || fault["kind"] == "router-down";
+    for fault in faults.as_array_mut().expect("it is a list").iter_mut().filter(is_failure) {
+        fault["silent"] = json!(dice.maybe(0.5, |dice| dice.chance(0.5)));
+    }
+}
+
 /// Narrows some of a scenario's slow routers down to one cable, and may add a cable that flaps.
 pub fn narrow(dice: &mut Dice, neighbours: Option<[u64; 2]>, keys: &mut Value, scenario: &Scenario) {
     let one_cable = |dice: &mut Dice| match neighbours.filter(|_| dice.chance(0.5)) {

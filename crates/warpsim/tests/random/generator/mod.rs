@@ -114,6 +114,9 @@ pub fn generate(seed: u64) -> Scenario {
         }
     };
     let (topology, servers) = match Feature::Rails.is_drawn(seed) {
+        true if seed >= OPEN_SEEDS.start && dice("has racks").chance(0.5) => {
+            rails::racks(&mut dice("racks"), &mut scenario)
+        }
         true => rails::generate(&mut dice("rails"), &mut scenario),
         false => (topology::generate(&mut dice("topology"), &mut scenario), Value::Null),
     };
@@ -172,6 +175,10 @@ pub fn generate(seed: u64) -> Scenario {
         jobs::reduce_in_network(&mut dice("reduction"), keys, scenario)
     });
     faults::narrow(&mut dice("cables"), topology.neighbours, &mut keys, &scenario);
+    if seed >= OPEN_SEEDS.start {
+        faults::vary_silence(&mut dice("silence"), &mut keys["faults"]);
+        fabric::route_by_destination(&mut dice("static routes"), &mut keys["routing"]);
+    }
     add(Feature::BitErrors, &mut keys, &mut scenario, &|keys, scenario| {
         hardware::add_bit_errors(&mut dice("bit errors"), keys, scenario)
     });
