@@ -104,6 +104,7 @@ impl FromScenario for Network {
         transport.window = transport.window_for(slowest.unwrap_or(injection_bandwidth));
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
+        transport.fit_to(&links);
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
         if !is_ethernet && !router.has_pools {

@@ -101,7 +101,7 @@ pub struct Outbox {
 impl Outbox {
     #[inline(always)]
     pub fn push(&mut self, message: Outgoing, source: EndpointId, network: &Network) {
-        if network.links.mixed {
+        if network.transport.may_take_turns {
             self.consider_turns(message.destination, source, network);
         }
         self.queue.push(message, Flow { source, destination: None }, network);

@@ -2,6 +2,7 @@
 
 use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
 
+use crate::link_layer::link::{Links, Tier};
 use crate::packet::Packet;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::{self, TransportKind};
@@ -30,6 +31,8 @@ pub struct Transport {
     /// The most unacknowledged payload from one source to one destination. A source with faster links [may have more](Self::window_for).
     pub window: u64,
     has_window_by_link: bool,
+    /// Whether any link is built slower than some endpoint's, so that destinations may have to [take turns](super::outbox).
+    pub may_take_turns: bool,
     pub retransmit_after: Time,
     /// Whether that doubles at each retry.
     backs_off: bool,
@@ -53,6 +56,7 @@ impl Transport {
             reliable: given.kind != TransportKind::None,
             window: u64::MAX,
             has_window_by_link: given.kind == TransportKind::Reliable && given.window.is_none(),
+            may_take_turns: false,
             retransmit_after: Time::MAX,
             backs_off: given.backoff.unwrap_or(given.retransmit_after.is_some()),
             max_retries: 0,
@@ -75,6 +79,13 @@ impl Transport {
                 keys.repeats("max_retries", given.max_retries.or(Some(DEFAULT_RETRIES)))?;
         }
         Ok(transport)
+    }
+
+    /// Learns whether any path can narrow.
+    pub fn fit_to(&mut self, links: &Links) {
+        let to_endpoints = links.numbers().filter(|&link| links[link].tier == Tier::Endpoint);
+        let fastest = to_endpoints.map(|link| links.full_rate(link)).max();
+        self.may_take_turns = links.numbers().any(|link| Some(links.full_rate(link)) < fastest);
     }
 
     /// A default window keeps an endpoint's links busy. It takes no notice of paths, so that a link which no packet

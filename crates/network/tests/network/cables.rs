@@ -29,8 +29,11 @@ fn a_flow_is_harmed_only_by_the_one_of_two_cables_that_it_takes() {
     let taken =
         study.run().rows("links", ["router", "port", "wire_bytes"]).iter().position(|link| link[2] > 0);
     for cable in 0..2 {
-        let down =
-            study.fault(&format!("kind = 'link-down', at = '0us', routers = [1, 0], cable = {cable}")).run();
+        let down = study
+            .fault(&format!(
+                "kind = 'link-down', at = '0us', routers = [1, 0], cable = {cable}, silent = true"
+            ))
+            .run();
         assert_eq!(down.count("packets/dropped"), if taken == Some(cable) { 100 } else { 0 });
         let slow = study
             .with(&format!("links.slow = [{{ routers = [0, 1], cable = {cable}, factor = 0.5 }}]"))

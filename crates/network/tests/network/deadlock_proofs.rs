@@ -183,7 +183,7 @@ fn under_pfc_two_failed_links_of_a_fat_tree_can_close_a_cycle_and_one_cannot() {
 fn under_pfc_one_repaired_link_can_close_a_cycle_and_the_advice_says_so() {
     let repaired = Study::new(FAT_TREE)
         .with(PFC)
-        .fault("kind = 'link-down', routers = [0, 4], at = '5us', repair_at = '50us'");
+        .fault("kind = 'link-down', routers = [0, 4], at = '5us', repair_at = '50us', silent = true");
     assert_eq!(is_free(&repaired), true);
     let mut noticed = repaired.with(HELLO);
     assert_eq!(verdicts(&noticed).json["dependency_cycle"].as_array().unwrap().len(), 2);

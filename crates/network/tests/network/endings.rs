@@ -155,7 +155,8 @@ fn a_sender_whose_answers_are_all_dropped_gives_up_too() {
     // The two ways between opposite corners differ, and one of these links is on each.
     let outcomes = ["[0, 1]", "[0, 2]"].map(|routers| {
         let study = mesh("[2, 2]").with("transport = { retransmit_after = '1us', window = '12000B' }");
-        let study = study.fault(&format!("kind = 'link-down', at = '0us', routers = {routers}"));
+        let study =
+            study.fault(&format!("kind = 'link-down', at = '0us', routers = {routers}, silent = true"));
         study.flow(0, 3, "arrivals = 'together', messages = 1, size = '1200kB'").check()
     });
     assert!(outcomes.iter().any(|outcome| outcome.count("packets/delivered") == 10));

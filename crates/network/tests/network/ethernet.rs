@@ -296,7 +296,7 @@ fn every_transport_gets_everything_through_lossy_links() {
 fn hellos_lead_round_a_dead_switch_and_without_them_its_flows_are_given_up() {
     let study = together(&tree().with(ROCE), "kind = 'shift', by = 4, size = '120kB'")
         .with("transport.retransmit_after = '50us'")
-        .fault("kind = 'router-down', router = 8, at = '3us'");
+        .fault("kind = 'router-down', router = 8, at = '3us', silent = true");
     assert!(study.with(HELLO).run().delivered_everything());
     let outcome = study.run();
     assert!(outcome.json["outcome"] == "lossy" && outcome.rows("messages", ["bytes"]).len() == 32);

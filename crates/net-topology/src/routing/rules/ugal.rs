@@ -22,7 +22,7 @@ const DRAWS: u32 = 4;
 #[derive(Deserialize, JsonSchema)]
 pub struct UgalKeys {
     /// The load on the shortest path that it puts up with before it looks elsewhere. Default: eight full packets,
-    /// or half a buffer if that is less. Under `uet` and `roce` among routers with credits, which keep queues short, it is a sixteenth of a buffer at most.
+    /// or half a buffer if that is less. Under `uet` and `roce` among routers with credits, which keep queues short, it is 1/64 of a buffer at most.
     bias: Option<Bytes>,
 }
 
@@ -36,7 +36,7 @@ impl Ugal {
         Both(given, ValiantKeys { via }): Both<UgalKeys, ValiantKeys>,
         blueprint: &Blueprint,
     ) -> Result<Self, Invalid> {
-        let share = blueprint.buffer.0 / if blueprint.has_short_queues { 16 } else { 2 };
+        let share = blueprint.buffer.0 / if blueprint.has_short_queues { 64 } else { 2 };
         let default = (DEFAULT_BIAS * blueprint.largest_packet.0).min(share);
         Ok(Self { bias: given.bias.map_or(default, |bias| bias.0), via })
     }
