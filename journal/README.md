@@ -118,6 +118,8 @@ Some things that the entries take for granted:
 - [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; a proof in place of the dry run; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
+- [Fabrics that do what a user expects](fabric-defaults.md): dead links are noticed, destinations take turns, and no window or target reads the routing.
+- [Racks and static routes with no script](racks.md): d-mod-k on any tree, rail-only, and a part of each server.
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
 - [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
 - [Reading files as people save them](reading-files.md): one reader of tables, routers' own numbers and names, and importers.
@@ -432,7 +434,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A class redrew paths, and a higher one could be slower](bugs/classes-changed-what-they-should-not.md)
 - [Collectives were several times slower than their links](bugs/collectives-far-from-the-wire.md)
 - [Congestion never lengthened a Chakra send](bugs/congestion-never-lengthened-a-chakra-send.md)
-- [Among credit routers, `nscc` and `rccc` did not spare a flood's victim](bugs/controls-overfilled-credit-buffers.md)
+- [Among credit routers, `nscc` and `rccc` did not spare a flood's victim](bugs/controls-overfilled-credit-buffers.md): its rule for waypoints is [replaced](fabric-defaults.md).
 - [Credentials that `etcdctl` takes did not work](bugs/credentials-of-etcd.md)
 - [A damaged piece in a store sent the run back to zero](bugs/damage-in-a-store.md)
 - [The default gather, scatter, broadcast or reduce was up to 2.6 times slower than a named one](bugs/defaults-of-rooted-collectives-were-slow.md)
@@ -450,7 +452,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Files that real tools write were refused](bugs/files-of-real-tools-refused.md)
 - [A `finish` that looped or aborted hung or killed a run with `--until`](bugs/finish-of-a-partial-result-was-unguarded.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
-- [Following a path slowed short transfers, retransmissions and the simulator](bugs/following-a-path-had-costs.md)
+- [Following a path slowed short transfers, retransmissions and the simulator](bugs/following-a-path-had-costs.md): its first window is [replaced](fabric-defaults.md).
 - [A launch on other machines did not ask the former ones](bugs/former-machines-are-not-asked.md)
 - [A run whose name in its store changed took commits back](bugs/former-name-in-a-store-is-no-floor.md)
 - [A run's former name in a store passed for its authority](bugs/former-name-in-a-store-is-not-told.md)

@@ -20,6 +20,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "ai-cluster.toml",
     "ethernet.toml",
     "rail-cluster.toml",
+    "racks.toml",
     "two-jobs.toml",
     "llama3.toml",
     "in-network.toml",

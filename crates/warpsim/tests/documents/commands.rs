@@ -25,6 +25,7 @@ const GUIDES: &[&str] = &[
     "docs/inference.md",
     "docs/links-and-switches.md",
     "docs/mpi.md",
+    "docs/racks.md",
     "docs/in-network.md",
     "docs/measuring.md",
     "docs/report.md",

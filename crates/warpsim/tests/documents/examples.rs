@@ -77,6 +77,17 @@ fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
 }
 
 #[test]
+fn for_experts_in_racks_a_taper_is_slow_and_rails_need_no_spine() {
+    let runs = run_commands_in("examples/racks.toml");
+    let [full, tapered, rail_only] = runs.each_ref().map(|run| figure(run, "traffic/0/iteration_time_ps"));
+    assert!(tapered > 1.25 * full && rail_only < 1.05 * full, "{full}, {tapered} and {rail_only}");
+    assert_eq!(figure(&runs[2], "mean_hops"), 1.0);
+    for run in runs {
+        assert_eq!(run.json("result.json")["network"]["warnings"], serde_json::json!([]));
+    }
+}
+
+#[test]
 fn slower_nics_delay_the_first_token_but_no_later_one() {
     let [fast, slow] = run_commands_in("examples/inference.toml");
     let added = |path| (figure(&slow, path) - figure(&fast, path)) / MICROSECOND;
