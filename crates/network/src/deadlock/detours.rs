@@ -12,11 +12,21 @@ use crate::ids::{PortId, RouterId};
 use crate::topology::class_after_valleys;
 
 impl Search<'_> {
-    pub fn follow_detours(&self, walker: &mut Walker, (goal, origins): (RouterId, &BTreeSet<Origin>)) {
+    /// It gives up after the `most` steps, since each period may take as many as all before it have added classes.
+    pub fn follow_detours(
+        &self,
+        walker: &mut Walker,
+        (goal, origins): (RouterId, &BTreeSet<Origin>),
+        most: u64,
+    ) {
         let Self { network, ports, outages, dependencies, .. } = self;
-        let mut under_way = Vec::new();
+        let (mut under_way, last_step) = (Vec::new(), walker.steps + most);
         walker.ports.clear();
         for period in origins.iter().map(|origin| origin.period).min().unwrap_or(0)..outages.periods {
+            if walker.steps > last_step {
+                walker.has_given_up = true;
+                return;
+            }
             let mut distances = ports.unreached();
             outages.measure(goal, period, ports, &mut distances);
             walker.steps += ports.steps_to_measure();

@@ -71,9 +71,14 @@ impl Outages {
     pub fn first_without(&self, at: RouterId, outputs: &PortSet) -> Option<usize> {
         let dead = self.dead.get(at.index())?;
         let is_dead = |output, period| last_death(dead, output, period).is_some_and(|it| period <= it.end);
-        let deaths =
-            dead.iter().filter(|(port, _)| outputs.contains(*port)).map(|(_, periods)| periods.start);
-        deaths.filter(|&period| outputs.iter().all(|output| is_dead(output, period))).min()
+        let first_with = |port| {
+            let deaths =
+                dead[dead.partition_point(|&(it, _)| it < port)..].iter().take_while(|it| it.0 == port);
+            deaths
+                .map(|(_, periods)| periods.start)
+                .find(|&period| outputs.iter().all(|it| is_dead(it, period)))
+        };
+        outputs.iter().filter(|_| !dead.is_empty()).filter_map(first_with).min()
     }
 
     /// Whether detours are too short to need more than so many classes.

@@ -50,6 +50,8 @@ pub struct Walker {
     pub turns: Vec<Holder>,
     pub stranded: Vec<Stranded>,
     pub steps: u64,
+    /// Whether it has left a walk unfinished.
+    pub has_given_up: bool,
 }
 
 impl<'a> Search<'a> {
@@ -100,7 +102,10 @@ impl<'a> Search<'a> {
         }
         let origins = |goal: RouterId| Some((goal, by_goal.get(&(!any_goal).then_some(goal))?));
         let goals = Vec::from_iter(ends.into_iter().filter_map(origins));
-        self.walk_all(goals.len(), |search, walker, number| search.follow_detours(walker, goals[number]))?;
+        let most = (MOST_STEPS / goals.len().max(1) as u64).max(MOST_STEPS_FOR_A_PART);
+        self.walk_all(goals.len(), |search, walker, number| {
+            search.follow_detours(walker, goals[number], most)
+        })?;
         self.ports
             .routers()
             .all(|router| self.dependencies.covers(router))
@@ -138,7 +143,7 @@ impl<'a> Search<'a> {
         count: usize,
         walk: impl Fn(&Self, &mut Walker, usize) + Sync,
     ) -> Result<(), Finding> {
-        let (mut done, mut steps) = (0, 0);
+        let (mut done, mut steps, mut has_given_up) = (0, 0, false);
         while done < count {
             let (each, end) = (steps / done.max(1) as u64, (4 * done).clamp(1, count));
             if each.saturating_mul(count as u64) > MOST_STEPS && steps > MOST_STEPS_FOR_A_PART / 4 {
@@ -147,11 +152,15 @@ impl<'a> Search<'a> {
             for walker in self.side_by_side(done..end, each * (end - done) as u64 / STEPS_OF_A_THREAD, &walk)
             {
                 steps += walker.steps;
+                has_given_up |= walker.has_given_up;
                 self.turns.extend(walker.turns);
                 self.stranded.extend(walker.stranded);
             }
             self.turns.iter().for_each(|&holder| self.dependencies.add_turn(holder));
             self.dependencies.cycle().map_or(Ok(()), |cycle| Err(Finding::Cycle(cycle)))?;
+            if has_given_up {
+                return Err(Finding::TooLarge);
+            }
             done = end;
         }
         Ok(())
@@ -167,7 +176,14 @@ impl<'a> Search<'a> {
         let next = AtomicUsize::new(numbers.start);
         let work = || {
             let (ports, routers) = (Visits::new(self.ports.count()), Visits::new(self.ports.routers().len()));
-            let mut walker = Walker { ports, routers, turns: Vec::new(), stranded: Vec::new(), steps: 0 };
+            let mut walker = Walker {
+                ports,
+                routers,
+                turns: Vec::new(),
+                stranded: Vec::new(),
+                steps: 0,
+                has_given_up: false,
+            };
             let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             taken
                 .take_while(|&number| number < numbers.end)

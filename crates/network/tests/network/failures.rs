@@ -90,6 +90,25 @@ fn a_greeting_that_was_under_way_does_not_revive_a_link_without_signal() {
 }
 
 #[test]
+fn a_fault_that_leaves_the_last_packet_no_path_is_not_said_to_come_too_late() {
+    let study = mesh("[2]").with(UNRELIABLE).with("links.latency.endpoint = '1us'");
+    let study = study.flow(0, 1, "arrivals = 'together', messages = 1, size = '1B'");
+    let outcome = study.fault("kind = 'link-down', routers = [0, 1], at = '500ns'").run();
+    assert!(outcome.count("packets/dropped") == 1 && !outcome.warns_of("fault_after_end"));
+}
+
+#[test]
+fn the_search_for_deadlocks_ends_however_often_links_flap() {
+    let flaps = (0..60).map(|link| {
+        let (ends, at) = ([link, link + 1], 10_000 * link + 1);
+        format!("{{ kind = 'link-down', routers = {ends:?}, at = '{at}us', repair_at = '{at}.5us', every = '10us', times = 1000 }}")
+    });
+    let faults = format!("faults = [{}]", Vec::from_iter(flaps).join(", "));
+    let ring = mesh("[100]").with("topology.kind = 'torus'").with(&faults);
+    assert!(ring.uniform(1, 0.1).run().warns_of("may_deadlock"));
+}
+
+#[test]
 fn a_detour_may_go_all_the_way_round() {
     let ring = mesh("[300]")
         .with("topology.kind = 'torus'")
