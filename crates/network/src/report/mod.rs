@@ -175,6 +175,8 @@ pub enum Observation {
     },
     /// An acknowledgement, a request or a grant found a switch's control queue full.
     ControlDropped,
+    /// A router had no path for a packet of any kind, and so booked no link for it.
+    Stranded(Time),
     /// A packet arrived for the first time.
     Delivered(Delivery),
     /// It arrived again.

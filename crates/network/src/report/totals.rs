@@ -218,11 +218,8 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
-        Observation::Dropped(time) => {
-            // A router that has no path for a packet books no link for it.
-            totals.last_sending.record(time);
-            totals.sample(time, network).dropped += 1;
-        }
+        Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
         Observation::Lost { .. }
         | Observation::FlitSent(_)

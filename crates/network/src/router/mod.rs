@@ -361,6 +361,7 @@ impl Router {
     /// Drops a packet that has no path, as it comes in.
     #[cold]
     fn discard(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
+        cx.observe(Observation::Stranded(cx.now()));
         drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
         let (lane, bytes) = ((packet.input, packet.channel), network.transport.wire_bytes(packet.payload()));
         if let Queues::Wormhole(queues) = &mut self.queues {

@@ -95,6 +95,10 @@ fn a_fault_that_leaves_the_last_packet_no_path_is_not_said_to_come_too_late() {
     let study = study.flow(0, 1, "arrivals = 'together', messages = 1, size = '1B'");
     let outcome = study.fault("kind = 'link-down', routers = [0, 1], at = '500ns'").run();
     assert!(outcome.count("packets/dropped") == 1 && !outcome.warns_of("fault_after_end"));
+    // Here it is the acknowledgement, which is on its first link from 2.1 µs on.
+    let study = study.with("transport = { kind = 'reliable', max_retries = 0 }");
+    let outcome = study.fault("kind = 'link-down', routers = [0, 1], at = '2.6us'").run();
+    assert!(outcome.delivered_everything() && !outcome.warns_of("fault_after_end"));
 }
 
 #[test]
@@ -104,8 +108,9 @@ fn the_search_for_deadlocks_ends_however_often_links_flap() {
         format!("{{ kind = 'link-down', routers = {ends:?}, at = '{at}us', repair_at = '{at}.5us', every = '10us', times = 1000 }}")
     });
     let faults = format!("faults = [{}]", Vec::from_iter(flaps).join(", "));
-    let ring = mesh("[100]").with("topology.kind = 'torus'").with(&faults);
-    assert!(ring.uniform(1, 0.1).run().warns_of("may_deadlock"));
+    let mut ring = mesh("[100]").with("topology.kind = 'torus'").with(&faults);
+    ring.build().unwrap();
+    assert!(ring.warnings.iter().any(|warning| warning.to_string().contains("may deadlock")));
 }
 
 #[test]

@@ -45,7 +45,7 @@ use crate::ids::{PortId, RouterId};
 use crate::link_layer::port::Far;
 use crate::probe::occupancy::Occupancy;
 use crate::reduction::Aggregator;
-use crate::report::DropSite;
+use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
 use crate::topology::fork::Fork;
@@ -197,6 +197,7 @@ impl Switch {
     #[inline(never)]
     fn route(&mut self, mut frame: Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let Some(output) = self.ask_rule(&mut frame, network, cx) else {
+            cx.observe(Observation::Stranded(cx.now()));
             drop_frame(&frame, cx.now(), DropSite::NoPath, network, cx);
             return Ok(());
         };

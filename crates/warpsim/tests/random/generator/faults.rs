@@ -33,8 +33,8 @@ fn named_link_down(_: &mut Dice, topology: &Topology, _: &Value) -> Option<Value
 }
 
 fn random_links_down(dice: &mut Dice, topology: &Topology, _: &Value) -> Option<Value> {
-    // A connected network has at least this many links.
-    let links = topology.routers - 1;
+    // A connected network has at least this many links, and leaves with no spine have none.
+    let links = if topology.keys["parents"] == json!([1, 0]) { 0 } else { topology.routers - 1 };
     (links > 0).then(|| json!({ "kind": "link-down", "random": dice.number(1..=links.min(4)) }))
 }
 
