@@ -76,10 +76,11 @@ impl FromScenario for Network {
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
+        let has_short_queues = protocol.is_some() && !is_ethernet;
         let rule = |router: &RouterDesign| {
             let buffer =
                 Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
-            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer))
+            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer, has_short_queues))
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
@@ -103,6 +104,7 @@ impl FromScenario for Network {
         transport.window = transport.window_for(slowest.unwrap_or(injection_bandwidth));
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
+        transport.fit_to(&links);
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
         if !is_ethernet && !router.has_pools {
@@ -151,7 +153,7 @@ impl FromScenario for Network {
                 rule,
                 &*topology,
                 &priorities,
-                &placement.addresses,
+                &placement,
             )?,
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
@@ -197,6 +199,7 @@ impl FromScenario for Network {
             network.routing.waypoints_from,
         );
         let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.faults.foresee(&mut dead, &network.placement);
         network.circuits.foresee(&mut dead);
         network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
@@ -246,8 +249,9 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours =
-            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
+        let has_detours =
+            self.hello.is_some() || !self.circuits.are_none() || !self.routing.detours.are_none();
+        let detours = if has_detours { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
@@ -305,7 +309,7 @@ impl FromScenario for Network {
 
 fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
     let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
-    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let name = kinds.controls.select(&protocol.chosen_control(given), congestion::KEYS)?.0.name;
     let is_read = kinds.telemetry_readers.contains(&name);
     if is_read && given.router.kind != RouterKind::Ethernet {
         let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");

@@ -45,7 +45,7 @@ use crate::ids::{PortId, RouterId};
 use crate::link_layer::port::Far;
 use crate::probe::occupancy::Occupancy;
 use crate::reduction::Aggregator;
-use crate::report::DropSite;
+use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
 use crate::topology::fork::Fork;
@@ -172,8 +172,8 @@ impl Switch {
             Event::Greeting(Greeting { port, sequence }) => {
                 self.hello.on_greeting(port, sequence, &mut self.ports[port.index()], network, cx.now())?;
             }
-            Event::Fault(Fault::Reconfiguration) => {
-                self.hello.on_reconfiguration(self.id, &mut self.ports, network, cx.now())
+            Event::Fault(Fault::Failure | Fault::Repair | Fault::Reconfiguration) => {
+                self.hello.on_change_of_links(self.id, &mut self.ports, network, cx.now())
             }
             Event::Fault(_) => {}
             _ => return Err(event.unexpected_at("an Ethernet switch")),
@@ -197,6 +197,7 @@ impl Switch {
     #[inline(never)]
     fn route(&mut self, mut frame: Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let Some(output) = self.ask_rule(&mut frame, network, cx) else {
+            cx.observe(Observation::Stranded(cx.now()));
             drop_frame(&frame, cx.now(), DropSite::NoPath, network, cx);
             return Ok(());
         };

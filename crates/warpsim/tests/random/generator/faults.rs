@@ -33,8 +33,8 @@ fn named_link_down(_: &mut Dice, topology: &Topology, _: &Value) -> Option<Value
 }
 
 fn random_links_down(dice: &mut Dice, topology: &Topology, _: &Value) -> Option<Value> {
-    // A connected network has at least this many links.
-    let links = topology.routers - 1;
+    // A connected network has at least this many links, and leaves with no spine have none.
+    let links = if topology.keys["parents"] == json!([1, 0]) { 0 } else { topology.routers - 1 };
     (links > 0).then(|| json!({ "kind": "link-down", "random": dice.number(1..=links.min(4)) }))
 }
 
@@ -55,6 +55,14 @@ fn stale_hello(dice: &mut Dice, topology: &Topology, keys: &Value) -> Option<Val
     keys["hello"]
         .is_object()
         .then(|| json!({ "kind": "stale-hello", "router": dice.index(topology.routers) }))
+}
+
+/// Says of some failures whether they are silent.
+pub fn vary_silence(dice: &mut Dice, faults: &mut Value) {
+    let is_failure = |fault: &&mut Value| fault["kind"] == "link-down" || fault["kind"] == "router-down";
+    for fault in faults.as_array_mut().expect("it is a list").iter_mut().filter(is_failure) {
+        fault["silent"] = json!(dice.maybe(0.5, |dice| dice.chance(0.5)));
+    }
 }
 
 /// Narrows some of a scenario's slow routers down to one cable, and may add a cable that flaps.
