@@ -7,10 +7,11 @@ use warpsim_model::{Bytes, Invalid, Warning};
 use super::computing::{Computing, Work};
 use super::dispatch::Dispatch;
 use super::layer::{Communication, Layer, Parts};
+use super::placement;
+use super::plan::{Stragglers, Training};
 use super::recipe::{Attention, Overlap, Precision, Recipe, Recompute, Sharding};
 use super::schedule::{self, Order, Phase};
 use super::stage::Stage;
-use super::{Stragglers, Training, placement};
 use crate::scenario::key_set::Both;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
@@ -263,7 +264,7 @@ fn out_of_memory(training: &Training, entry: &Blueprint) -> Option<Warning> {
          Split it more, or use more `sharding` or `recompute`.",
         entry.label(),
         room.0 as f64 / 1e9,
-        training.describe_memory()
+        training.memory()
     );
     Some(Warning { code: "out_of_memory", text })
 }
