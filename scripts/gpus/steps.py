@@ -20,6 +20,11 @@ GPUS: dict[str, tuple[str, Keys]] = {
     "GB200": ("gb200-nvl72", {}),
     "GB300": ("gb200-nvl72", GB300),
 }
+# The machines' own libraries are those of InfiniBand and RoCE.
+NETWORKS: dict[str, Keys] = {
+    "efa": {"nic_hop": "7900ns", "nic_share": 0.97, "post": "9250ns"},
+    "slingshot": {"nic_hop": "1100ns", "nic_share": 0.7, "post": "9250ns"},
+}
 # The machines' own rates are those of cuDNN.
 FLASH_2_ON_HOPPER = 1.8e14
 
@@ -46,12 +51,17 @@ def simulate(row: Row, run: Callable[[Keys], Keys]) -> float:
 
 
 def scenario(row: Row, layers: int) -> Keys:
-    """No source gives its fabric, so this is one that does not block."""
+    keys = system(row, int(row["gpus"]))
+    if keys["servers"]["machine"] == "dgx-h100" and row["attention"] == "flash-2":
+        keys["host"]["attention_flops"] = FLASH_2_ON_HOPPER
+    return {**keys, "traffic": [job(row, layers)]}
+
+
+def system(row: Row, ranks: int) -> Keys:
+    """A row's servers, on a fabric that does not block, since no source gives its own."""
     machine, host = GPUS[row["gpu"]]
-    if machine == "dgx-h100" and row["attention"] == "flash-2":
-        host = {**host, "attention_flops": FLASH_2_ON_HOPPER}
     per_server = int(row["gpus_per_server"])
-    gpus = math.ceil(int(row["gpus"]) / per_server) * per_server
+    gpus = math.ceil(ranks / per_server) * per_server
     nic = float(row["nics_per_server"] or per_server) * float(row["nic_Gbps"] or 400) / per_server
     leaf = next(ports for ports in range(PORTS, 0, -1) if gpus % ports == 0)
     topology: Keys = {"kind": "clos", "children": [leaf, gpus // leaf], "parents": [1, leaf]}
@@ -68,9 +78,8 @@ def scenario(row: Row, layers: int) -> Keys:
         "router": {"delay": "300ns", "buffer": "32MiB"},
         "routing": {"kind": "adaptive"},
         "transport": {"kind": "none", "mtu": "4MiB"},
-        "host": host,
+        "host": {**host, "library": {**NETWORKS.get(row["network"], {})}},
         "output": {"sample_every": "10s"},
-        "traffic": [job(row, layers)],
     }
 
 

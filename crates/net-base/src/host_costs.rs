@@ -5,6 +5,34 @@ use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 use crate::link::BANDWIDTHS;
 use crate::scenario::keys::Keys;
 pub use crate::scenario::server_keys::HostCosts;
+use crate::scenario::server_keys::{Library, LibraryChoice, LibraryKind};
+
+/// Of a library's launch, hop or post: a tenth of a second.
+const LONGEST_COST: Time = Time::from_ns(100_000_000);
+
+impl Library {
+    fn times(&self) -> [(&'static str, Option<Time>); 4] {
+        [
+            ("library.launch", self.launch),
+            ("library.hop", self.hop),
+            ("library.nic_hop", self.nic_hop),
+            ("library.post", self.post),
+        ]
+    }
+
+    fn shares(&self) -> [(&'static str, Option<f64>); 3] {
+        [
+            ("library.share", self.share),
+            ("library.reduction_share", self.reduction_share),
+            ("library.nic_share", self.nic_share),
+        ]
+    }
+
+    /// Whether it has any of the costs of a GPU library.
+    pub fn has_costs(&self) -> bool {
+        self.times().iter().any(|(_, it)| it.is_some()) || self.shares().iter().any(|(_, it)| it.is_some())
+    }
+}
 
 impl HostCosts {
     pub fn checked(self) -> Result<Self, Invalid> {
@@ -30,8 +58,22 @@ impl HostCosts {
                 return Err(keys.invalid(key, problem, "give 1 or more, as in `4e14`, or `inf`"));
             }
         }
-        keys.within("library.overlap_cost", self.library.overlap_cost, 0.0..=0.95)?;
+        let library = self.library();
+        for (key, time) in library.times().into_iter().filter(|(_, time)| time.is_some()) {
+            keys.within(key, time, Time::ZERO..=LONGEST_COST)?;
+        }
+        for (key, share) in library.shares().into_iter().filter(|(_, share)| share.is_some()) {
+            keys.within(key, share, 0.001..=1.0)?;
+        }
+        keys.within("library.overlap_cost", library.overlap_cost.unwrap_or(0.0), 0.0..=0.95)?;
         Ok(self)
+    }
+
+    pub fn library(&self) -> Library {
+        match self.library {
+            LibraryChoice::Name(kind) => Library { kind: Some(kind), ..Library::default() },
+            LibraryChoice::Table(library) => library,
+        }
     }
 
     /// Reports the costs that are given for work which no traffic entry does.
@@ -43,6 +85,10 @@ impl HostCosts {
         ];
         for (key, _) in of_collectives.into_iter().filter(|&(_, is_given)| is_given && !has_job) {
             inputs.ignore(key, "no traffic entry has collectives");
+        }
+        let library = self.library();
+        if library.has_costs() && library.kind.is_some_and(|kind| kind != LibraryKind::Gpu) {
+            inputs.ignore("host.library", "only the library \"gpu\" has costs of its own");
         }
         if self.flops.is_some() && !needs_flops {
             inputs.ignore("host.flops", "no traffic entry gives its computations as counts of operations");

@@ -9,6 +9,7 @@ pub mod host_costs;
 pub mod ids;
 pub mod latency_figures;
 pub mod link;
+pub mod machine;
 pub mod priority;
 pub mod rounding;
 pub mod scenario;

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::{Time, mix};
+use warpsim_model::Time;
 
-use crate::ids::{EndpointId, PortId, RouterId};
+use crate::ids::{EndpointId, RouterId};
 use crate::layout::placement::Placement;
 use crate::link::{LinkKind, Links};
 use crate::topology::{Topology, Trip, wires};
@@ -38,25 +38,6 @@ pub fn links(
 pub fn latency(path: &[LinkKind], links: &Links) -> Time {
     let in_routers = path.iter().rev().skip(1).map(|&link| links[link].delay);
     path.iter().map(|&link| links[link].latency).chain(in_routers).fold(Time::ZERO, Time::saturating_add)
-}
-
-/// The outputs on one shortest path between two endpoints' routers. Each has its link, and the share of the flow that it gets
-/// at least, if the flow is split evenly at every choice.
-pub fn shares(
-    [from, to]: [EndpointId; 2],
-    topology: &dyn Topology,
-    placement: &Placement,
-) -> impl Iterator<Item = ((RouterId, PortId), LinkKind, f64)> {
-    let (salt, mut share) = (mix(placement.addresses.flow(from, to)), 1.0);
-    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt };
-    let next = move || {
-        let ports = (trip.at != trip.to).then(|| topology.next_hops(trip))?;
-        let output = (trip.at, ports.iter().last()?);
-        let wire = topology.wire(output.0, output.1)?;
-        (trip.at, share) = (wire.router, share / ports.iter().count() as f64);
-        Some((output, wire.link, share))
-    };
-    std::iter::from_fn(next).take(MOST_TABLES)
 }
 
 /// The links between routers that all shortest paths between two endpoints begin with, up to their first choice.

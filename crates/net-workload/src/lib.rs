@@ -7,6 +7,7 @@ pub mod reduction;
 pub mod traffic;
 
 use warpsim_net_base::{
-    containers, host_costs, ids, latency_figures, link, rounding, scenario, state, table_file, text_file,
+    containers, host_costs, ids, latency_figures, link, machine, rounding, scenario, state, table_file,
+    text_file,
 };
-use warpsim_net_topology::{layout, shortest_path, topology};
+use warpsim_net_topology::{layout, topology};

@@ -1,12 +1,18 @@
 //! The tables `[servers]` and `[host]` of a [scenario](crate::Scenario), as they are written.
 
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
+
+use super::text_or_table::text_or_table;
+use crate::machine::Machine;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServerKeys {
+    /// A real server, which gives `endpoints`, `scale_up` and the GPU's keys in `[host]` their defaults. It sets nothing
+    /// of the fabric. Default: none.
+    pub machine: Option<Machine>,
     /// So many consecutive endpoints, such as GPUs, make a server. `rails` and `scale_up` need it. Default: `1`.
     pub endpoints: Option<u64>,
     // In `rail-cluster.toml` it shortens a step from 2.413 ms to 1.73. It is off since it is a way of wiring that
@@ -15,8 +21,8 @@ pub struct ServerKeys {
     /// is on rail i mod n. `true` gives each a rail of its own. It is for a fat tree, a Clos or a Dragonfly+. Default: `false`.
     pub rails: Option<Rails>,
     /// A switch inside each server, which carries what its endpoints send each other. It also takes a message to another
-    /// rail, if the fabric does not join the two.
-    pub scale_up: Option<ScaleUp>,
+    /// rail.
+    pub scale_up: Option<ScaleUpKeys>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -26,13 +32,27 @@ pub enum Rails {
     Count(u64),
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ScaleUpKeys {
+    /// Of each endpoint's port, in each direction. Default: the machine's.
+    pub bandwidth: Option<Bandwidth>,
+    /// How long a bit takes from one endpoint to another. Default: the machine's.
+    pub latency: Option<Time>,
+    /// Whether the switch can add up and copy data, for `nvls` and `nvls-tree`. Default: the machine's, or `false`.
+    pub reduction: Option<bool>,
+    /// Whether a message for another server first goes to the endpoint that has its destination's place. If not, only one
+    /// does that the fabric has no path for. Default: `true`.
+    pub forwarding: Option<bool>,
+}
+
+/// A server's switch, as its keys and its machine have it.
+#[derive(Clone, Copy, Debug)]
 pub struct ScaleUp {
-    /// Of each endpoint's port, in each direction.
     pub bandwidth: Bandwidth,
-    /// How long a bit takes from one endpoint to another.
     pub latency: Time,
+    pub reduces: bool,
+    pub always_forwards: bool,
 }
 
 /// Each cost that is left out is nothing.
@@ -66,14 +86,62 @@ pub struct HostCosts {
     /// How fast a GPU reads and writes its memory, in training and inference. Default: in training, no limit.
     pub memory_bandwidth: Option<Bandwidth>,
     /// The library that does collectives.
-    pub library: Library,
+    pub library: LibraryChoice,
+}
+
+#[derive(Clone, Copy, Debug, JsonSchema)]
+#[schemars(untagged)]
+pub enum LibraryChoice {
+    Name(LibraryKind),
+    Table(Library),
+}
+
+impl Default for LibraryChoice {
+    fn default() -> Self {
+        Self::Table(Library::default())
+    }
+}
+
+impl<'de> Deserialize<'de> for LibraryChoice {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "\"gpu\", \"mpi\", \"axes\", or { kind = \"gpu\", launch = \"7us\" }";
+        text_or_table(deserializer, expected, Self::Name, Self::Table)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LibraryKind {
+    /// As NCCL: rings, trees and the scale-up switch, by an estimate that knows only the servers.
+    Gpu,
+    /// As MPICH: by fixed thresholds of size.
+    Mpi,
+    /// Along all axes of a torus, mesh or HyperX at once, if the group fills a box and the vector is large. Otherwise as `mpi`.
+    Axes,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Library {
-    /// The share of its rate of computing that a training rank loses while it communicates. Default: `0`.
-    pub overlap_cost: f64,
+    /// How it chooses algorithms. Default: `"gpu"` if it has costs or servers have `scale_up`, and otherwise `"axes"`.
+    pub kind: Option<LibraryKind>,
+    /// For `gpu`: what each collective takes to start. Default: the machine's, or none.
+    pub launch: Option<Time>,
+    /// For `gpu`: what the quickest protocol adds to a hop in a server. Default: the machine's, or none.
+    pub hop: Option<Time>,
+    /// For `gpu`: what it adds to a hop between servers. Default: the machine's, or none.
+    pub nic_hop: Option<Time>,
+    /// For `gpu`: what an all-to-all pays for each message that it posts to a NIC. Default: the machine's, or none.
+    pub post: Option<Time>,
+    /// For `gpu`: the share of its scale-up port that a rank can fill. Default: the machine's, or `1`.
+    pub share: Option<f64>,
+    /// For `gpu`: the vector's rate where the scale-up switch reduces, as a share of the port. Default: the machine's,
+    /// or `share`.
+    pub reduction_share: Option<f64>,
+    /// For `gpu`: the share of its NIC that a rank can fill with payload. Default: the machine's, or `1`.
+    pub nic_share: Option<f64>,
+    /// The share of its rate of computing that a training rank loses while it communicates. Default: the machine's, or `0`.
+    pub overlap_cost: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]

@@ -10,7 +10,7 @@ use crate::layout::islands::Islands;
 use crate::layout::numbering::Numbering;
 use crate::link::BANDWIDTHS;
 use crate::scenario::keys::Keys;
-use crate::scenario::server_keys::{Rails, ScaleUp, ServerKeys};
+use crate::scenario::server_keys::{Rails, ScaleUp, ScaleUpKeys, ServerKeys};
 use crate::topology::Topology;
 
 const KEYS: Keys = Keys("servers");
@@ -45,12 +45,9 @@ impl Servers {
             let problem = format!("the network's {endpoints} endpoints do not divide into servers of {size}");
             return Err(KEYS.invalid("endpoints", problem, "change it, or the topology"));
         }
-        if let Some(ScaleUp { bandwidth, latency }) = given.scale_up {
-            KEYS.within("scale_up.bandwidth", bandwidth, BANDWIDTHS)?;
-            KEYS.delay("scale_up.latency", latency)?;
-        }
+        let scale_up = given.scale_up.map(switch).transpose()?;
         let rails = rails.map(|rails| count_rails(rails, size, kind, topology)).transpose()?;
-        Ok(Self { size, rails, scale_up: given.scale_up, islands: None, numbering: None })
+        Ok(Self { size, rails, scale_up, islands: None, numbering: None })
     }
 
     /// Learns the endpoints' numbers and whether the switches have to forward, and warns if that does not join all endpoints.
@@ -62,14 +59,16 @@ impl Servers {
     ) -> Result<(), Invalid> {
         self.numbering = numbering.has_gaps().then(|| Arc::new(numbering.clone()));
         self.islands = self.scale_up.and_then(|_| Islands::new(topology, numbering));
-        let Some(islands) = &self.islands else { return Ok(()) };
         let span = |server| self.endpoint_at(server, self.size - 1).0 - self.endpoint_at(server, 0).0;
-        if (0..numbering.count() / self.size).any(|server| span(server) > FURTHEST_RELAY) {
+        let (servers, may_forward) =
+            (numbering.count() / self.size, self.islands.is_some() || self.always_forward());
+        if may_forward && servers > 1 && (0..servers).any(|server| span(server) > FURTHEST_RELAY) {
             let problem = format!(
                 "a server can't forward between endpoints whose numbers are over {FURTHEST_RELAY} apart"
             );
-            return Err(KEYS.invalid("endpoints", problem, "use smaller servers, or join the routers"));
+            return Err(KEYS.invalid("endpoints", problem, "use smaller servers"));
         }
+        let Some(islands) = &self.islands else { return Ok(()) };
         if !islands.are_all_bridged(|endpoint| self.server_of(endpoint)) {
             let problem =
                 "the routers are not all connected, and not every server has an endpoint on every part";
@@ -102,20 +101,30 @@ impl Servers {
         self.switch_between(from, to).map(|_| to).or_else(|| self.relay(from, to))
     }
 
-    /// The endpoint that forwards a message for another part of the fabric: the one that has the destination's
-    /// place if it can, and otherwise the next that can.
+    fn always_forward(&self) -> bool {
+        self.scale_up.is_some_and(|switch| switch.always_forwards)
+    }
+
+    /// The endpoint that forwards a message for another server: the one that has the destination's place if that has a
+    /// path there, and otherwise the next that has.
     fn relay(&self, from: EndpointId, to: EndpointId) -> Option<EndpointId> {
-        let islands = self.islands.as_ref().filter(|islands| !islands.join(from, to))?;
+        let reaches = |mate| self.islands.as_ref().is_none_or(|islands| islands.join(mate, to));
+        if !self.always_forward() && reaches(from) {
+            return None;
+        }
         let (server, place) = (self.server_of(from), self.place_of(to));
         let mut mates = (0..self.size).map(|nth| self.endpoint_at(server, (place + nth) % self.size));
-        mates.find(|&mate| islands.join(mate, to))
+        mates.find(|&mate| reaches(mate)).filter(|&mate| mate != from)
     }
 
     /// Whether a message among these endpoints may go through a switch.
     pub fn may_use_switches(&self, group: &[EndpointId]) -> bool {
         let servers = HashSet::from_iter(group.iter().map(|&endpoint| self.server_of(endpoint)));
         let is_parted = |islands: &Islands| group.iter().any(|&other| !islands.join(group[0], other));
-        servers.len() < group.len() || self.islands.as_ref().is_some_and(is_parted)
+        let is_off_rail = |&other: &EndpointId| self.place_of(other) != self.place_of(group[0]);
+        servers.len() < group.len()
+            || self.always_forward() && group.iter().any(is_off_rail)
+            || self.islands.as_ref().is_some_and(is_parted)
     }
 
     /// The switch that carries messages between two endpoints, unless they cross the fabric.
@@ -134,6 +143,15 @@ impl Servers {
         };
         Some((0..topology.shape().endpoints).map(at).collect())
     }
+}
+
+fn switch(given: ScaleUpKeys) -> Result<ScaleUp, Invalid> {
+    Ok(ScaleUp {
+        bandwidth: KEYS.within("scale_up.bandwidth", given.bandwidth, BANDWIDTHS)?,
+        latency: KEYS.delay("scale_up.latency", given.latency)?,
+        reduces: given.reduction.unwrap_or(false),
+        always_forwards: given.forwarding.unwrap_or(true),
+    })
 }
 
 /// How many endpoints a part of a tree has that serves one rail. That is a leaf, or a whole pod if no tier joins the pods.

@@ -114,7 +114,11 @@ impl Graph {
         }
         blueprint.names = std::mem::take(&mut wiring.names);
         blueprint.servers.endpoints = blueprint.servers.endpoints.or(wiring.servers.endpoints);
-        blueprint.servers.scale_up = blueprint.servers.scale_up.or(wiring.servers.scale_up);
+        if let Some(in_file) = wiring.servers.scale_up {
+            let switch = blueprint.servers.scale_up.get_or_insert_default();
+            (switch.bandwidth, switch.latency) =
+                (switch.bandwidth.or(in_file.bandwidth), switch.latency.or(in_file.latency));
+        }
         let size = blueprint.servers.endpoints.filter(|&size| size > 1);
         if let Some(endpoint) = size.and_then(|size| wiring.gap_in_a_server(size as usize)) {
             let problem =

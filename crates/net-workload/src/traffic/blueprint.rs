@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time, mix};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
 
 use super::entries::Entry;
 use super::members::Members;
@@ -10,14 +10,13 @@ use super::selection::{Pool, Selection};
 use super::volume::{Cost, LONGEST};
 use super::workload::Sequencing;
 use crate::host_costs::HostCosts;
-use crate::ids::{EndpointId, EntryId, PortId, RouterId};
+use crate::ids::{EndpointId, EntryId};
 pub use crate::layout::numbering::Numbering;
 use crate::layout::placement::Placement;
 use crate::layout::servers::Servers;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
 use crate::reduction::{Group, TreeId};
 use crate::scenario::keys::Keys;
-use crate::shortest_path;
 use crate::topology::Topology;
 
 /// What traffic needs to know of the network that carries it.
@@ -36,27 +35,11 @@ pub struct Fabric<'a> {
     pub host: &'a HostCosts,
     /// The topology's `dimensions`, if it has that key.
     pub lattice: Option<&'a [u64]>,
+    /// Whether all routers along one of those are joined to each other.
+    pub has_meshed_axes: bool,
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
-    pub has_waypoints: bool,
-    /// Whether the routing keeps each flow to one plane. Connections under `ecmp` do not count, since their congestion control can
-    /// lose more by many flows than the planes gain: see `journal/bugs/defaults-ignored-pinned-planes.md`.
-    pub pins_flows: bool,
-}
-
-/// How far one endpoint is from another in the fabric.
-#[derive(Clone, Copy)]
-pub(super) struct Distance {
-    /// The picoseconds in links and routers.
-    pub latency: f64,
-    /// The endpoint whose NIC it leaves by.
-    pub gateway: EndpointId,
-    /// The first router and the last. Each has a share of the links between routers, of which a message takes so many times
-    /// its time on the wire.
-    pub crowding: [(RouterId, f64); 2],
-    /// How many times as long it takes on its sender's links as on the fastest endpoint's.
-    pub slowness: f64,
 }
 
 /// When a traffic entry begins, and where it runs.
@@ -198,6 +181,13 @@ impl<'a> Blueprint<'a> {
         self.fabric.lattice.filter(|_| self.members.count == self.fabric.topology.shape().endpoints)
     }
 
+    /// The topology's `dimensions` and whether they are fully meshed, if each of its routers has one endpoint.
+    pub(super) fn chips(&self) -> Option<(&'a [u64], bool)> {
+        let endpoints = u64::from(self.numbering().count());
+        let dimensions = self.fabric.lattice.filter(|it| it.iter().product::<u64>() == endpoints)?;
+        Some((dimensions, self.fabric.has_meshed_axes))
+    }
+
     pub(super) fn numbering(&self) -> &'a Numbering {
         &self.fabric.placement.numbering
     }
@@ -270,53 +260,6 @@ impl<'a> Blueprint<'a> {
             (count, sum, most) = (count + 1, sum + u128::from(bandwidth.0), most.max(bandwidth));
         }
         Some([Bandwidth(sum.checked_div(count)? as u64), most])
-    }
-
-    /// Where the fabric has no path, it is that from the server's endpoint on the rail of the destination.
-    pub(super) fn distance(&self, from: EndpointId, to: EndpointId) -> Distance {
-        let Fabric { topology, placement, links, servers, .. } = self.fabric;
-        let forwarder = servers.through_switch(from, to).filter(|&forwarder| forwarder != to);
-        let gateway = forwarder.unwrap_or(from);
-        let path = shortest_path::links([gateway, to], topology, placement).unwrap_or_default();
-        let forwarding = forwarder.and(servers.scale_up).map_or(Time::ZERO, |switch| switch.latency);
-        // A link that is twice as fast as the endpoint's own counts as half a hop.
-        let weight = |&link| links[path[0]].bandwidth.0 as f64 / links[link].bandwidth.0 as f64;
-        let (shape, hops): (_, f64) = (topology.shape(), path.iter().skip(1).rev().skip(1).map(weight).sum());
-        let flows_on_link = f64::from(shape.endpoints) * hops / (2.0 * shape.links.max(1) as f64);
-        let crowding = flows_on_link * f64::from(placement.planes);
-        // Costs are reckoned at the fastest endpoint's bandwidth, and that one may have no part in this.
-        let own = path
-            .first()
-            .map_or(self.given_bandwidth(), |&link| links.full_rate(link) * placement.planes.into());
-        let slowness = (self.given_bandwidth().0 as f64 / own.0 as f64).max(1.0);
-        Distance {
-            latency: forwarding.0 as f64 + shortest_path::latency(&path, links).0 as f64,
-            gateway,
-            crowding: [gateway, to]
-                .map(|end| placement.home(end).0)
-                .map(|router| (router, crowding / f64::from(topology.endpoints_at(router)))),
-            slowness,
-        }
-    }
-
-    /// Outputs that a message can't avoid, each with how many times its [`Cost`] it takes there. Half of it is taken to go round by
-    /// waypoints, if there are any.
-    pub(super) fn outputs(&self, ends: [EndpointId; 2]) -> impl Iterator<Item = ((RouterId, PortId), f64)> {
-        let Fabric { topology, placement, links, bandwidth, has_waypoints, .. } = self.fabric;
-        let on_the_path = bandwidth.0 as f64 / f64::from(placement.planes << u32::from(has_waypoints));
-        let shares = shortest_path::shares(ends, topology, placement);
-        shares
-            .map(move |(output, link, share)| (output, share * on_the_path / links[link].bandwidth.0 as f64))
-    }
-
-    /// How many planes there are if each flow keeps to one, and otherwise 1.
-    pub(super) fn separate_planes(&self) -> u32 {
-        if self.fabric.pins_flows { self.fabric.placement.planes } else { 1 }
-    }
-
-    /// Like the hashes that place a flow, but the same under any seed.
-    pub(super) fn hash_of_flow(&self, from: EndpointId, to: EndpointId) -> u64 {
-        mix(!self.fabric.placement.addresses.flow(from, to))
     }
 
     /// No message may be larger.

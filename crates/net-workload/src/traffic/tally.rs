@@ -13,5 +13,10 @@ statistics! {
         pub distributions: Keyed<u8, Distribution>,
         /// The distinct values that were seen.
         pub sets: Keyed<u8, Set<u32>>,
+        /// For each kind of collective in a job: its counts and sums, and the longest that a rank took on average.
+        #[doc(hidden)]
+        pub collectives: Keyed<u64, Sum>,
+        #[doc(hidden)]
+        pub collective_times: Keyed<u64, Max<u64>>,
     }
 }

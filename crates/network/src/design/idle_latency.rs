@@ -33,13 +33,11 @@ pub fn of(ends @ [from, to]: [EndpointId; 2], manifest: Manifest, network: &Netw
 /// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.
 pub fn last_packet(ends: [EndpointId; 2], manifest: Manifest, network: &Network) -> (u64, Bytes) {
     let (transport, size) = (&network.transport, manifest.size);
-    let is_sprayed = match &network.nic {
-        Some(nic) if !nic.is_sprayed() => return last_of_fullest_plane(ends, manifest, network),
-        Some(_) => true,
-        None => !network.routing.keeps_flows_together(),
-    };
+    if network.nic.as_ref().is_some_and(|nic| !nic.is_sprayed()) {
+        return last_of_fullest_plane(ends, manifest, network);
+    }
     // Its packets take the planes in turn. The first plane has the most to carry, and the last packet if it has more than all others.
-    let (packets, planes) = (transport.packets(size), if is_sprayed { network.planes().into() } else { 1 });
+    let (packets, planes) = (transport.packets(size), u64::from(network.planes()));
     let short_by = if (packets - 1) % planes == 0 { packets * u64::from(transport.mtu) - size.0 } else { 0 };
     (packets.div_ceil(planes) - 1, Bytes(u64::from(transport.largest_packet()) - short_by))
 }

@@ -89,10 +89,13 @@ impl FromScenario for Network {
             return Err(Invalid::new("routing.kind", problem, "use \"ugal\""));
         }
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
+        let machine = given.servers.machine;
+        let host = machine.map_or(host, |machine| machine.host(host));
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
-        let (names, servers) = (Names::default(), given.servers);
+        let (names, servers) =
+            (Names::default(), machine.map_or(given.servers, |it| it.servers(given.servers)));
         let mut blueprint =
             topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
@@ -378,10 +381,8 @@ impl Network {
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
-        let (_, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
+        let (topology, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
         let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
-        let pins_flows =
-            transports::of(given.transport.kind).is_none() && self.routing.keeps_flows_together();
         let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
@@ -394,11 +395,10 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
+                has_meshed_axes: topology.name == "hyperx",
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
-                has_waypoints: self.routing.waypoints_from < u64::MAX,
-                pins_flows,
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
@@ -412,7 +412,7 @@ impl Network {
             scope.selections.iter().for_each(|members| pool.take(members));
             self.traffic_scopes.push(scope);
         }
-        self.host.ignore_unused(has_job, needs_flops, inputs);
+        given.host.ignore_unused(has_job, needs_flops, inputs);
         Ok(reducing.into_inner())
     }
 

@@ -6,7 +6,7 @@
 //! new data. An acknowledgement has the class of the packet that it answers.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Credits, Impossible, Portable, Time, mix};
+use warpsim_model::{Bandwidth, Credits, Impossible, Portable, Time};
 
 use super::any_nic::{AnyNic, NicCounts};
 use super::host_view::HostInterface;
@@ -31,12 +31,11 @@ pub struct MultiQueueNic {
     uplinks: Uplinks,
     /// By plane.
     schedulers: Vec<Scheduler>,
-    /// By priority; and before that by plane, if flows are pinned to planes.
+    /// By priority. All planes serve them.
     queues: Vec<SendQueue>,
     /// By queue. A transmission is named by its start, so each of a queue's starts at least a picosecond after the last.
     earliest_starts: Vec<Time>,
-    pins_flows: bool,
-    /// The plane that is first to be offered the next packet of a shared queue.
+    /// The plane that is first to be offered the next packet.
     next_plane: usize,
     /// When the retransmission timer will next go off, or [`Time::MAX`].
     timeout_at: Time,
@@ -75,16 +74,10 @@ impl MultiQueueNic {
         self.uplinks.ports.all.get_mut(usize::from(port)).map(|port| &mut port.credits)
     }
 
-    /// The place of the send queue that feeds a plane with a class.
-    fn queue_of(&self, plane: usize, priority: Priority, network: &Network) -> usize {
-        priority.index() + if self.pins_flows { plane * network.priorities.count() } else { 0 }
-    }
-
-    /// Offers the data that is queued for a plane to each port that can take it.
-    fn offer(&mut self, plane: usize, network: &Network, cx: &mut Context) {
-        let planes = self.schedulers.len();
-        let (first, count) = if self.pins_flows { (plane, 1) } else { (self.next_plane, planes) };
-        for turn in first..first + count {
+    /// Offers the data that is queued to each port that can take it.
+    fn offer(&mut self, network: &Network, cx: &mut Context) {
+        let (first, planes) = (self.next_plane, self.schedulers.len());
+        for turn in first..first + planes {
             if !self.serve(turn % planes, network, cx) {
                 break;
             }
@@ -137,7 +130,7 @@ impl MultiQueueNic {
                 false => Attempt::NoCredit,
             };
         }
-        let place = self.queue_of(plane, priority, network);
+        let place = priority.index();
         let Some(next) = self.queues[place].peek(self.id, network) else { return Attempt::NothingToSend };
         let turn = match free_at < self.earliest_starts[place] {
             true => self.earliest_starts[place],
@@ -161,8 +154,7 @@ impl MultiQueueNic {
         network: &Network,
         cx: &mut Context,
     ) {
-        let (place, start) =
-            (self.queue_of(plane, priority, network), self.uplinks.ports.all[plane].free_at.max(cx.now()));
+        let (place, start) = (priority.index(), self.uplinks.ports.all[plane].free_at.max(cx.now()));
         self.earliest_starts[place] = start + Time(1);
         let (packet, deadline) = self.queues[place].take(next, (self.id, start), network, cx);
         self.schedulers[plane].data_gone_at = self.uplinks.transmit(plane, priority, &packet, network, cx);
@@ -180,9 +172,9 @@ impl MultiQueueNic {
 
     /// Sends what an acknowledgement has made room for, and records how long a port stood idle for want of it.
     fn resume(&mut self, ack: &Packet, network: &Network, cx: &mut Context) {
-        let plane = if self.pins_flows { { ack.input }.index() } else { self.next_plane };
+        let plane = self.next_plane;
         let Scheduler { is_stalled: was_stalled, data_gone_at: gone_at, .. } = self.schedulers[plane];
-        self.offer(plane, network, cx);
+        self.offer(network, cx);
         // One idle port is only its share of an idle NIC.
         let idle = Time(cx.now().saturating_sub(gone_at).0 / self.schedulers.len() as u64);
         let has_resumed = !was_stalled && idle > Time::ZERO && self.schedulers[plane].data_gone_at > gone_at;
@@ -210,27 +202,24 @@ impl HostInterface for MultiQueueNic {
     fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let message = message.numbered(&mut self.next_sequence, &network.transport)?;
         self.messages_sent += 1;
-        let flow = network.placement.addresses.flow(self.id, message.destination);
-        let plane = (mix(mix(!network.seed) ^ flow) % self.schedulers.len() as u64) as usize;
-        let place = self.queue_of(plane, network.priorities.of_entry(message.manifest.entry), network);
+        let place = network.priorities.of_entry(message.manifest.entry).index();
         self.queues[place].outbox.push(message, self.id, network);
-        self.offer(plane, network, cx);
+        self.offer(network, cx);
         Ok(())
     }
 }
 
 impl AnyNic for MultiQueueNic {
     fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
-        let (placement, pins_flows) = (&network.placement, network.routing.keeps_flows_together());
+        let placement = &network.placement;
         let planes = placement.planes as usize;
-        let queues = network.priorities.count() * if pins_flows { planes } else { 1 };
+        let queues = network.priorities.count();
         Self {
             id,
             uplinks: Uplinks::new(id, network, cx),
             schedulers: vec![Scheduler::default(); planes],
             queues: (0..queues).map(|_| SendQueue::default()).collect(),
             earliest_starts: vec![Time::ZERO; queues],
-            pins_flows,
             // So that the endpoints' first packets do not all take one plane.
             next_plane: placement.addresses.of([id])[0] as usize % planes,
             timeout_at: Time::MAX,
@@ -263,7 +252,7 @@ impl AnyNic for MultiQueueNic {
         network: &Network,
         cx: &mut Context,
     ) -> Result<Option<u32>, Impossible> {
-        let place = self.queue_of({ ack.input }.index(), network.priorities.of_channel(ack.channel), network);
+        let place = network.priorities.of_channel(ack.channel).index();
         let settled = self.queues[place].on_ack(ack, cx.now(), network)?;
         if settled.is_some() && self.queues[place].outbox.awaits_room() {
             self.resume(ack, network, cx);
@@ -301,8 +290,7 @@ impl AnyNic for MultiQueueNic {
         let deadlines = self.queues.iter().filter_map(|queue| queue.in_flight.next_deadline(transport));
         let last_sent = self.schedulers.iter().map(|scheduler| scheduler.data_gone_at).max();
         self.set_timer(deadlines.min(), last_sent.unwrap_or_default(), cx);
-        let planes = if self.pins_flows { self.schedulers.len() } else { 1 };
-        (0..planes).for_each(|plane| self.offer(plane, network, cx));
+        self.offer(network, cx);
     }
 
     fn on_loss(&mut self, destination: EndpointId, sequence: u32) {

@@ -298,7 +298,8 @@ pub struct Transport {
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,
     /// For `uet`, `roce`: how many lasting connections (queue pairs) a pair of endpoints has in a class, up to 256. A
-    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`.
+    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`,
+    /// or under `ecmp` one for each plane.
     pub connections: Option<Connections>,
     /// For `uet`, `roce`: when a connection may send. Give a name, or a table with that `kind` and any of its keys. Default:
     /// `nscc` under `uet`. Under `roce` it is `dcqcn`, or `dctcp` among routers with credits.

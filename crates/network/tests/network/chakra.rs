@@ -54,7 +54,7 @@ fn the_kth_collective_of_a_group_is_the_same_in_each_file_whenever_it_runs() {
     let (even, odd) = (nodes("even"), nodes("odd"));
     let study = trace(&[&even, &odd, &even, &odd]).named_file("x.json", r#"{"even": [0, 2], "odd": [3, 1]}"#);
     let run = study.traffic("kind = 'trace', file = 'x.0.et', element = '4B', algorithm = 'ring'").check();
-    assert_eq!(run.count("traffic/0/collectives"), 4);
+    assert_eq!(run.count("traffic/0/collective_count"), 4);
     assert_eq!(run.count("traffic/0/collective_bytes"), 4 * 4 * (600 + 300));
     // The size of an all-gather is that of a rank's own block.
     assert_eq!((run.count("messages/sent"), run.count("bytes_delivered")), (4 * 3, 4 * 3 * 1200));
@@ -65,7 +65,7 @@ fn the_kth_collective_of_a_group_is_the_same_in_each_file_whenever_it_runs() {
 fn every_type_of_collective_runs_among_all_ranks_if_it_names_no_group() {
     let nodes = Vec::from_iter((0..=BARRIER).map(|comm_type| Node::collective(comm_type, 5000, "")));
     let run = with_keys(trace(&[&nodes, &nodes, &nodes]), "endpoints.count = 3").check();
-    assert_eq!((run.count("traffic/0/collectives"), &run.json["outcome"]), (10, &"completed".into()));
+    assert_eq!((run.count("traffic/0/collective_count"), &run.json["outcome"]), (10, &"completed".into()));
 }
 
 #[test]

@@ -102,7 +102,7 @@ fn ranks_at_which_collectives_become_ready_in_different_orders_agree_on_one() {
         nodes
     };
     let run = trace(&[&nodes(0), &nodes(1)]).check();
-    assert_eq!((run.count("traffic/0/collectives"), run.count("traffic/0/unfinished_ranks")), (2, 0));
+    assert_eq!((run.count("traffic/0/collective_count"), run.count("traffic/0/unfinished_ranks")), (2, 0));
     // Rank 1 takes the second only once rank 0, which is late for the first, has sent its part of that.
     assert_eq!(run.count("traffic/0/iteration_time_ps"), MICROSECOND + 2 * SWAP_PS - 600 * 80);
 }

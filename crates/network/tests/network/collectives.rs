@@ -113,7 +113,7 @@ fn iterations_and_groups_are_counted_and_computing_is_not_exposed() {
         .traffic(&format!("{entry}, algorithm = 'ring', iterations = 5, compute = '1us'"))
         .run();
     let each = 3 * (LATENCY_PS + PACKET_PS);
-    assert_eq!(run.count("traffic/0/collectives"), 2 * 5);
+    assert_eq!(run.count("traffic/0/collective_count"), 2 * 5);
     assert_eq!(run.count("traffic/0/iteration_time_ps"), each + 1_000_000);
     assert_eq!(run.count("traffic/0/exposed_communication_ps"), each);
     assert_eq!(run.rows("timeline", ["rank", "from_ps", "to_ps"])[0], [0, 7_000_000, 7_000_000 + each]);

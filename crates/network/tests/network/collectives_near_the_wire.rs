@@ -50,18 +50,6 @@ fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
     );
 }
 
-/// Expected to fail: `direct` is no candidate where its messages would take gigabytes of memory.
-#[test]
-#[should_panic(expected = "times the formula of direct")]
-fn the_default_allreduce_of_6000_ranks_on_long_links_is_near_direct() {
-    let study = Study::new("topology = { kind = 'clos', children = [60, 100], parents = [1, 60] }")
-        .with("links.latency.global = '50us'\ntransport.retransmit_after = '10ms'");
-    // Each of its two steps takes two long links, and a packet of 51 bytes to each other rank.
-    let direct = 2.0 * (100e6 + 5999.0 * 51.0 * 80.0) / PACKET_PS as f64;
-    let excess = time(&study, "allreduce", 1, "") / direct;
-    assert!(excess < 1.5, "it takes {excess} times the formula of direct");
-}
-
 #[test]
 fn a_large_double_tree_takes_the_time_of_its_formula() {
     // (C + 2H − 1) × 2βn / C, with 60 chunks and a height of 4.
@@ -72,9 +60,7 @@ fn a_large_double_tree_takes_the_time_of_its_formula() {
     );
 }
 
-/// Expected to fail: a NIC that has connections serves them in turn, whatever the order of the slices.
 #[test]
-#[should_panic(expected = "times its formula")]
 fn a_large_double_tree_over_connections_takes_the_time_of_its_formula() {
     let study = Study::whole(
         "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 30 }
@@ -82,10 +68,12 @@ fn a_large_double_tree_over_connections_takes_the_time_of_its_formula() {
          router = { kind = 'ethernet', delay = '300ns' }
          transport.kind = 'roce'",
     );
-    let run = study.traffic("kind = 'allreduce', size = '64MiB', algorithm = 'double-tree'").run();
-    // With 128 chunks and a height of 4, at 20 ps for a byte.
-    let excess = run.real("traffic/0/iteration_time_ps") / (135.0 * (1.3e6 + 20.0 * f64::from(1 << 20)));
-    assert!(excess < 1.2, "it takes {excess} times its formula");
+    for study in [study.with("transport.kind = 'uet'"), study] {
+        let run = study.traffic("kind = 'allreduce', size = '64MiB', algorithm = 'double-tree'").run();
+        // With 128 chunks and a height of 4, at 20 ps for a byte.
+        let excess = run.real("traffic/0/iteration_time_ps") / (135.0 * (1.3e6 + 20.0 * f64::from(1 << 20)));
+        assert!(excess < 1.2, "it takes {excess} times its formula");
+    }
 }
 
 #[test]

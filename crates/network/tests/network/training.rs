@@ -59,7 +59,7 @@ fn a_dense_model_sends_its_activations_and_gradients() {
     let (activation, gradient, micro_batches) = (2 * ACTIVATION, 12 * 256 * 256 * 2 / 4, 3);
     // Each of the 4 tensor groups has 2 layers, and so has each of the 8 data groups.
     let (of_tensors, of_gradients) = (4 * 2 * 4 * micro_batches, 8 * 2);
-    assert_eq!(run.count("traffic/0/collectives"), of_tensors + of_gradients);
+    assert_eq!(run.count("traffic/0/collective_count"), of_tensors + of_gradients);
     assert_eq!(run.count("traffic/0/sends"), 16 * micro_batches);
     let bytes =
         of_tensors * 6 * activation + of_gradients * 2 * gradient + 16 * micro_batches * activation / 4;
@@ -73,7 +73,7 @@ fn a_mixture_of_experts_routes_each_token_there_and_back_in_each_pass() {
     )
     .check();
     let (routings, attention, experts) = (2 * 4, 4 * 256 * 256 * 2, 2 * 8 * 256 * 256 * 2);
-    assert_eq!(run.count("traffic/0/collectives"), routings + 1 + 4);
+    assert_eq!(run.count("traffic/0/collective_count"), routings + 1 + 4);
     assert_eq!(run.count("bytes_delivered"), routings * 3 * ACTIVATION + 14 * attention + 4 * 2 * experts);
 }
 
@@ -170,7 +170,7 @@ fn any_number_of_layers_and_micro_batches_is_computed_and_reduced_exactly_once()
             ));
             let [iteration, exposed] = times(&run);
             assert_near(iteration - exposed, (m * layers * BOTH_PASSES_PS) as f64 / p as f64, 1e-6);
-            assert_eq!(run.count("traffic/0/collectives"), layers * [3 * m, 1, 2][m as usize % 3]);
+            assert_eq!(run.count("traffic/0/collective_count"), layers * [3 * m, 1, 2][m as usize % 3]);
         }
     }
 }

@@ -46,7 +46,7 @@ fn full_recomputation_repeats_collectives_and_a_split_sequence_halves_each_but_m
         [("", 4, 2), (", recompute = 'full'", 6, 3), (", parallel.sequence = true", 8, 2)]
     {
         let run = training(&format!("layers = 1, batch = 1, parallel.tensor = 4{more}")).run();
-        assert_eq!(run.count("traffic/0/collectives"), collectives);
+        assert_eq!(run.count("traffic/0/collective_count"), collectives);
         assert_eq!(run.count("bytes_delivered"), passes * 2 * 6 * ACTIVATION);
     }
 }

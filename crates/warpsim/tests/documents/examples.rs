@@ -174,7 +174,7 @@ fn each_of_two_jobs_is_slower_than_it_is_alone() {
 fn the_example_machines_run_without_warnings() {
     for machine in ["fugaku", "leonardo", "lumi"] {
         let run = Program::warpsim(&locate(format!("examples/machines/{machine}.toml"))).run("--sequential");
-        assert_eq!((figure(&run, "traffic/0/collectives"), &*run.stderr), (1.0, ""));
+        assert_eq!((figure(&run, "traffic/0/collective_count"), &*run.stderr), (1.0, ""));
     }
 }
 

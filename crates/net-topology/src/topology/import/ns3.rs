@@ -9,7 +9,7 @@ use warpsim_model::{Bandwidth, Time};
 
 use super::builder::{Builder, Node, number};
 use super::rating::Rating;
-use crate::scenario::server_keys::{ScaleUp, ServerKeys};
+use crate::scenario::server_keys::{ScaleUpKeys, ServerKeys};
 use crate::text_file::{self, Flaw, at};
 
 const HEAD: &str =
@@ -148,6 +148,10 @@ fn servers(links: &[NvLink], size: u32, builder: &Builder) -> Result<ServerKeys,
             gpus[0]
         )));
     }
-    let scale_up = Some(ScaleUp { bandwidth, latency: latency * 2 });
+    let scale_up = Some(ScaleUpKeys {
+        bandwidth: Some(bandwidth),
+        latency: Some(latency * 2),
+        ..ScaleUpKeys::default()
+    });
     Ok(ServerKeys { endpoints: Some(size.into()), scale_up, ..ServerKeys::default() })
 }

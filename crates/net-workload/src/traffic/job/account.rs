@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use warpsim_model::{Portable, Summary, Time};
 
+use super::bus_bandwidth::{self, Timings};
 use super::program::Task;
 use super::split::Split;
 use crate::traffic::tally::{Tally, Totals};
@@ -19,6 +20,7 @@ pub struct Account {
     collective_bytes: u64,
     sends: u64,
     send_bytes: u64,
+    timings: Timings,
 }
 
 /// The numbers of the tally's sums.
@@ -47,12 +49,13 @@ pub struct Extent {
 }
 
 impl Account {
-    pub fn add(&mut self, task: &Task, now: Time) {
+    pub fn add(&mut self, task: &Task, since: Time, now: Time) {
         self.latest = now;
         match *task {
             Task::Compute(time) => self.computed += time,
             Task::Collective { collective, place, .. } => {
                 self.collectives += u64::from(place == 0);
+                self.timings.add(&collective, now - since);
                 self.collective_bytes += collective.input().0;
             }
             Task::Send { size, .. } => {
@@ -63,6 +66,7 @@ impl Account {
     }
 
     pub fn close(&self, has_finished: bool, tally: &mut Tally) {
+        self.timings.close(tally);
         tally.maxima.at(END).record(self.latest.0);
         tally.maxima.at(BEGINNING).record(self.began.map_or(0, |time| !time.0));
         for (figure, value) in [
@@ -94,8 +98,10 @@ pub fn summarise(
     let computing = (computed / u128::from(ranks) / u128::from(iterations)) as u64;
     let mut split = (unfinished == 0).then_some(Split { iteration, computing, bubble: 0, by_kind: None });
     split.as_mut().map(divide);
+    let (collectives, their_lines) = bus_bandwidth::summarise(totals, label);
     let json = [
-        ("collectives", json!(sum(Figure::Collectives))),
+        ("collectives", collectives),
+        ("collective_count", json!(sum(Figure::Collectives))),
         ("ranks", json!(ranks)),
         ("unfinished_ranks", json!(unfinished)),
         ("collective_bytes", json!(sum(Figure::CollectiveBytes))),
@@ -113,7 +119,7 @@ pub fn summarise(
                 .map(|(key, value)| (key.to_owned(), value))
                 .chain(Split::json(split))
                 .collect(),
-            text,
+            text: text + &their_lines,
         },
         (unfinished == 0).then_some(Time(iteration)),
     )

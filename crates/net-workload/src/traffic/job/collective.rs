@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use warpsim_model::{Bytes, Portable, Time};
 
+use super::axes;
 use super::in_network;
+use super::library::gpu::Protocol;
 use super::part::Part;
 use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
+use super::rail_trees::RailTrees;
 use super::slices;
 use crate::host_costs::HostCosts;
 use crate::reduction::Portion;
@@ -76,10 +79,23 @@ pub enum Algorithm {
     Hierarchical,
     /// The switches add up and copy the packets, along a tree. It needs `router.reduction`.
     InNetwork,
+    /// In chunks: within each server, and along two binary trees on each rail.
+    RailTree,
+    /// The scale-up switch of one server adds up and copies the vector. It needs `servers.scale_up.reduction`.
+    Nvls,
+    /// The same in each of several servers, with two binary trees on each rail.
+    NvlsTree,
+    /// Both ways along all axes of a torus, mesh or HyperX at once, in a group that fills a box.
+    Axes,
 }
 
 impl Operation {
-    /// The algorithms that it has. The first suits a group of any size, and is the usual one outside servers.
+    pub const ALL: [Self; 10] = {
+        use Operation::*;
+        [Allreduce, Allgather, ReduceScatter, Alltoall, Broadcast, Reduce, Gather, Scatter, Scan, Barrier]
+    };
+
+    /// The algorithms that it has. The first suits a group of any size.
     pub fn algorithms(self) -> &'static [Algorithm] {
         use Algorithm::*;
         match self {
@@ -96,12 +112,16 @@ impl Operation {
                 DoubleTree,
                 Hierarchical,
                 InNetwork,
+                RailTree,
+                Nvls,
+                NvlsTree,
+                Axes,
             ],
             Self::Allgather => {
-                &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
+                &[Ring, MultiRing, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical, InNetwork, Axes]
             }
             Self::ReduceScatter => {
-                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical, InNetwork]
+                &[Ring, MultiRing, RecursiveHalving, Bruck, Pairwise, Direct, Hierarchical, InNetwork, Axes]
             }
             Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
             Self::Broadcast | Self::Reduce => &[Binomial, Tree, MultiRing, Hierarchical, InNetwork],
@@ -125,6 +145,8 @@ pub struct Collective {
     pub operation: Operation,
     /// One of the operation's, which suits the group.
     pub algorithm: Algorithm,
+    /// That of a library which has costs.
+    pub protocol: Option<Protocol>,
     /// All that is reduced, gathered or scattered, or that one rank sends in an all-to-all.
     pub vector: Bytes,
     pub ranks: u32,
@@ -139,6 +161,8 @@ pub struct Spread {
     /// The most servers that a group has, and the most [rings](super::rings) that one can have.
     pub servers: u32,
     pub rings: u32,
+    /// The box of chips that each fills, if any.
+    pub axes: axes::Axes,
 }
 
 /// Which of a group's ranks go through a phase together.
@@ -151,11 +175,16 @@ pub enum Among {
     Rail,
     /// The first of each server. The rest have no part.
     Leaders,
+    /// Those along one axis of a box, which are so far apart.
+    Axis {
+        stride: u32,
+    },
 }
 
 /// One rank's part in one step: it sends all its messages, and waits for those that are sent to it.
 pub struct Step {
     part: Part,
+    place: u32,
     /// The phase's ranks are so far apart in the group, from this place on.
     stride: u32,
     base: u32,
@@ -172,6 +201,11 @@ pub struct Step {
 impl Step {
     /// The places in the group that it sends to.
     pub fn peers(&self) -> impl Iterator<Item = u32> {
+        self.messages().map(|(peer, _)| peer)
+    }
+
+    /// The same, each with the size of its message.
+    pub fn messages(&self) -> impl Iterator<Item = (u32, Bytes)> {
         let run = (0..self.part.sends).map(|nth| match self.in_server {
             // It takes a server at a time, from its own place there. So no two ranks have the same receiver at once, though the
             // blocks that stay in a server take no time on its NICs. Those come last.
@@ -181,7 +215,10 @@ impl Step {
             }
             None => (self.part.first_peer + nth) % self.phase.ranks,
         });
-        run.chain(self.part.other_peers.iter().copied()).map(|peer| self.base + peer * self.stride)
+        let peers = run.chain(self.part.other_peers.iter().copied());
+        let (mates, size) = self.part.to_server.unwrap_or_default();
+        let mate = move |ahead| (self.place - self.place % mates + (self.place + ahead) % mates, size);
+        peers.map(|peer| (self.base + peer * self.stride, self.size)).chain((1..mates).map(mate))
     }
 
     /// The places that send to it, if that is in slices.
@@ -213,12 +250,14 @@ impl Collective {
             Algorithm::MultiRing => {
                 (self.block().0 / SMALLEST_BLOCK.0).clamp(1, self.spread.rings.into()) as u32
             }
+            Algorithm::Axes => self.spread.axes.lanes(),
             _ => 1,
         }
     }
 
-    /// What each of so many rings does.
-    pub fn shared_among(self, rings: u32) -> Self {
+    /// What one of so many rings does.
+    pub fn shared_among(mut self, rings: u32, number: u32) -> Self {
+        self.spread.axes.lane = number as u8;
         let (vector, spread) =
             (Bytes(self.vector.0.div_ceil(rings.into())), Spread { rings: 1, ..self.spread });
         Self { vector, spread, ..self }
@@ -237,6 +276,17 @@ impl Collective {
         (self.algorithm == Algorithm::InNetwork).then(stages)
     }
 
+    fn rail_trees(&self) -> Option<RailTrees> {
+        let switch_reduces = matches!(self.algorithm, Algorithm::Nvls | Algorithm::NvlsTree);
+        (switch_reduces || self.algorithm == Algorithm::RailTree)
+            .then(|| RailTrees::new(self.vector, self.ranks, self.spread.per_server, switch_reduces))
+    }
+
+    /// An all-to-all of tokens, whose messages the GPUs post themselves.
+    pub fn posted_by_gpus(self) -> Self {
+        Self { protocol: self.protocol.map(|_| Protocol::Device), ..self }
+    }
+
     pub fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
         use Algorithm::*;
         use Among::*;
@@ -246,7 +296,7 @@ impl Collective {
             let ranks = match among {
                 All => self.ranks,
                 Server => self.spread.per_server,
-                Rail | Leaders => self.ranks / self.spread.per_server,
+                Rail | Leaders | Axis { .. } => self.ranks / self.spread.per_server,
             };
             // Each rail has only its own share of a vector that the servers reduce or gather.
             let rails = if among == Rail && self.operation != Alltoall { self.spread.per_server } else { 1 };
@@ -258,6 +308,10 @@ impl Collective {
         let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
         let only = match (self.operation, self.algorithm) {
             (_, InNetwork) => Exchange::InNetwork(self.in_network().expect("that is its algorithm")),
+            (_, Axes) => return self.spread.axes.phases(self.operation, self.vector),
+            (_, RailTree | Nvls | NvlsTree) => {
+                Exchange::RailTrees(self.rail_trees().expect("that is its algorithm"))
+            }
             (Allreduce, Hierarchical) => {
                 return [reduce(Server, ring), reduce(Rail, ring), copy(Rail, ring), copy(Server, ring)]
                     .into();
@@ -323,8 +377,11 @@ impl Collective {
                 step -= phase.steps();
                 continue;
             }
-            let stride =
-                if matches!(among, Among::Rail | Among::Leaders) { self.spread.per_server } else { 1 };
+            let stride = match among {
+                Among::Rail | Among::Leaders => self.spread.per_server,
+                Among::Axis { stride } => stride,
+                Among::All | Among::Server => 1,
+            };
             let rank = place / stride % phase.ranks;
             let base = place - rank * stride;
             let part =
@@ -334,6 +391,7 @@ impl Collective {
                 in_server: (among == Among::All && phase.exchange == Exchange::Direct)
                     .then_some((rank, self.spread.per_server)),
                 part,
+                place,
                 stride,
                 base,
                 size: phase.size_at(rank, step),
@@ -346,13 +404,14 @@ impl Collective {
     /// How many messages of which size the group sends, and whether they stay within servers.
     pub fn messages(&self) -> impl Iterator<Item = (f64, Bytes, bool)> {
         let (rings, Spread { per_server, servers, .. }) = (self.rings(), self.spread);
-        self.shared_among(rings).phases().into_iter().flat_map(move |(among, phase)| {
+        let of_phases = self.shared_among(rings, 0).phases().into_iter().flat_map(move |(among, phase)| {
             let teams = f64::from(if among == Among::Leaders { 1 } else { self.ranks / phase.ranks * rings });
             let local = match rings {
                 _ if let Exchange::InNetwork(stages) = phase.exchange => {
                     let [within, through_switches] = stages.messages();
                     within / (within + through_switches).max(1.0)
                 }
+                _ if self.algorithm == Algorithm::Axes => 0.0,
                 1 => f64::from(among == Among::Server || per_server == self.ranks),
                 _ => 1.0 - f64::from(servers) / f64::from(self.ranks),
             };
@@ -360,7 +419,8 @@ impl Collective {
             phase.messages().flat_map(move |(count, size)| {
                 parts.clone().map(move |(share, is_local)| (teams * count * share, size, is_local))
             })
-        })
+        });
+        of_phases.chain(self.rail_trees().into_iter().flat_map(|trees| trees.messages()))
     }
 
     /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
@@ -383,7 +443,7 @@ impl Collective {
         }
     }
 
-    fn block(&self) -> Bytes {
+    pub fn block(&self) -> Bytes {
         Bytes(self.vector.0.div_ceil(self.ranks.into()))
     }
 
@@ -394,8 +454,8 @@ impl Collective {
         use Operation::*;
         let (none, block, whole) = (Bytes::ZERO, self.block(), self.vector);
         let (temporary, copied) = match (self.operation, self.algorithm) {
-            _ if self.ranks == 1 || self.algorithm == InNetwork => (none, none),
-            (Allreduce, Ring | MultiRing | Hierarchical) => (block, whole),
+            _ if self.ranks == 1 || matches!(self.algorithm, InNetwork | Nvls) => (none, none),
+            (Allreduce, Ring | MultiRing | Hierarchical | RailTree | NvlsTree | Axes) => (block, whole),
             (Allreduce | Reduce | ReduceScatter | Scan, _) => (whole, whole),
             (Allgather | Alltoall, Bruck) => (whole, whole * 2),
             (Allgather | Alltoall | Gather | Scatter, _) => (none, block),
@@ -417,30 +477,25 @@ mod tests {
     use super::*;
 
     fn every_collective() -> impl Iterator<Item = Collective> {
-        let operations = [
-            Allreduce,
-            Allgather,
-            ReduceScatter,
-            Alltoall,
-            Broadcast,
-            Reduce,
-            Gather,
-            Scatter,
-            Scan,
-            Barrier,
-        ];
         let groups = [(1, 1), (2, 1), (3, 3), (6, 2), (7, 1), (8, 4), (15, 3), (16, 16), (32, 4)];
         let of = move |(operation, algorithm)| {
             groups.map(|(ranks, per_server)| Collective {
                 operation,
                 algorithm,
+                protocol: None,
                 vector: Bytes(99_999),
                 ranks,
-                spread: Spread { per_server, servers: ranks / per_server, rings: 1 },
+                spread: Spread {
+                    per_server,
+                    servers: ranks / per_server,
+                    rings: 1,
+                    axes: Default::default(),
+                },
             })
         };
-        let pairs = operations.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));
-        pairs.flat_map(of).filter(|collective| collective.algorithm.suits(collective.ranks))
+        let pairs =
+            Operation::ALL.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));
+        pairs.flat_map(of).filter(|it| it.algorithm.suits(it.ranks) && it.algorithm != Algorithm::Axes)
     }
 
     #[test]
@@ -458,10 +513,10 @@ mod tests {
                         received[rank] += 1;
                         sent += step.size.0;
                     }
-                    for peer in step.peers() {
+                    for (peer, size) in step.messages() {
                         received[peer as usize] += 1;
                         heard[peer as usize].extend(&known);
-                        sent += step.size.0;
+                        sent += size.0;
                     }
                 }
                 assert!(steps.iter().map(Step::receives).eq(received), "step {number} of {collective:?}");

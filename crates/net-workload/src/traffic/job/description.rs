@@ -13,14 +13,15 @@ pub fn algorithms(program: &impl Program) -> Vec<String> {
     for (_, task) in program.communications() {
         let Task::Collective { collective: it, .. } = task else { continue };
         let (_, [least, most]) = found
-            .entry((it.operation as u8, it.ranks, it.algorithm as u8))
+            .entry((it.operation as u8, it.ranks, it.algorithm as u8, it.protocol.map(|it| it as u8)))
             .or_insert((it, [Bytes::MAX, Bytes::ZERO]));
         (*least, *most) = (it.vector.min(*least), it.vector.max(*most));
     }
     let lines = found.into_values().map(|(it, [least, most])| {
         let sizes = if least == most { format!("{most}") } else { format!("{least} to {most}") };
         let operation = quoted(it.operation).replace('"', "");
-        format!("{operation} of {sizes} among {} ranks, by {}", it.ranks, quoted(it.algorithm))
+        let protocol = it.protocol.map_or(String::new(), |it| format!(" and {}", quoted(it)));
+        format!("{operation} of {sizes} among {} ranks, by {}{protocol}", it.ranks, quoted(it.algorithm))
     });
     lines.collect()
 }

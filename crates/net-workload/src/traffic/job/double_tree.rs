@@ -25,6 +25,10 @@ impl DoubleTree {
         Self { ranks, height, chunks: (vector.0 / CHUNK_SCALE.0 * u64::from(height)).isqrt().max(1) as u32 }
     }
 
+    pub fn in_chunks(ranks: u32, chunks: u32) -> Self {
+        Self { ranks, height: ranks.ilog2(), chunks }
+    }
+
     pub fn steps(&self) -> u32 {
         if self.height == 0 { 0 } else { self.chunks + 2 * self.height - 1 }
     }

@@ -3,6 +3,7 @@
 use warpsim_model::{Bytes, Invalid};
 
 use super::collective::{Algorithm, Collective};
+use super::library;
 use super::slices::Slices;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::volume::{Cost, Volume};
@@ -33,6 +34,10 @@ impl Estimate {
         let costs = entry.host_costs();
         self.compute(times * f64::from(collective.ranks) * collective.preparation(costs).0 as f64);
         self.compute(times * f64::from(collective.ranks) * costs.reducing(collective.vector).0 as f64);
+        if let Some(gpu) = library::costs(entry) {
+            let hops = gpu.hop(collective).0 as f64 * f64::from(collective.steps() / collective.rings());
+            self.compute(times * f64::from(collective.ranks) * (gpu.launch.0 as f64 + hops));
+        }
         let fan_out =
             if collective.algorithm == Algorithm::Direct { collective.ranks - 1 } else { collective.rings() };
         self.volume.at_once = self.volume.at_once.max(fan_out.into());

@@ -26,7 +26,7 @@ impl Groups {
         for (_, task) in program.communications() {
             let Task::Collective { collective, group, .. } = task else { continue };
             let all = || endpoints(program, members, group, collective.ranks);
-            if collective.rings() > 1 {
+            if collective.algorithm == Algorithm::MultiRing && collective.rings() > 1 {
                 rings.entry((group, collective.ranks)).or_insert_with(|| Rings::new(&all(), servers));
             } else if let Some(InNetwork { rails, .. }) = collective.in_network().filter(InNetwork::has_trees)
             {
@@ -46,16 +46,21 @@ impl Groups {
         Some((self.trees.get(&(group, collective.ranks, rails))?[(place % rails) as usize], place / rails))
     }
 
-    /// A rank's seat in each of the rings of a collective, unless that simply goes by the order of the ranks.
+    /// A rank's seat in each of the rings of a collective, unless that simply goes by the order of the ranks. The lanes of
+    /// a box have none.
     pub fn seats(
         &self,
         collective: &Collective,
         group: Group,
         place: u32,
-    ) -> Option<impl ExactSizeIterator<Item = Seat>> {
+    ) -> Option<impl ExactSizeIterator<Item = Option<Seat>>> {
         let most = Some(collective.rings()).filter(|&rings| rings > 1)?;
-        let rings = self.rings.get(&(group, collective.ranks))?.as_ref()?;
-        Some((0..most.min(rings.count)).map(move |ring| rings.seat(ring, place)))
+        let rings = match collective.algorithm {
+            Algorithm::Axes => None,
+            _ => Some(self.rings.get(&(group, collective.ranks))?.as_ref()?),
+        };
+        let count = rings.map_or(most, |rings| most.min(rings.count));
+        Some((0..count).map(move |ring| rings.map(|rings| rings.seat(ring, place))))
     }
 
     pub fn partners(&self, program: &impl Program, members: &Members) -> Vec<Partners> {
@@ -66,8 +71,10 @@ impl Groups {
                 Task::Collective { collective: Collective { ranks: 1, .. }, .. } => {}
                 Task::Collective { collective, group, place, .. } => {
                     let pair = |next| (rank, program.member(group, next));
-                    if let Some(seats) = self.seats(&collective, group, place) {
-                        pairs.extend(seats.map(|seat| pair(seat.successor)));
+                    if collective.algorithm == Algorithm::MultiRing
+                        && let Some(seats) = self.seats(&collective, group, place)
+                    {
+                        pairs.extend(seats.flatten().map(|seat| pair(seat.successor)));
                     } else if matches!(collective.algorithm, Algorithm::Ring | Algorithm::MultiRing) {
                         pairs.insert(pair((place + 1) % collective.ranks));
                     } else {

@@ -10,6 +10,8 @@
 //! ```
 
 mod account;
+mod axes;
+mod bus_bandwidth;
 pub mod chakra;
 mod choice;
 mod collective;
@@ -20,10 +22,12 @@ mod groups;
 mod in_network;
 pub mod inference;
 mod layout;
+mod library;
 mod part;
 mod pattern;
 mod phase;
 mod program;
+mod rail_trees;
 mod rank;
 pub mod repeated;
 mod rings;
@@ -34,7 +38,6 @@ mod split;
 pub mod stencil;
 pub mod training;
 mod transformer;
-mod tuner;
 
 pub use self::pattern::{Job, Ranks};
 pub(super) use self::program::{News, Program, Task};

@@ -1,6 +1,7 @@
 //! What one rank does in one step of an exchange.
 
 use smallvec::SmallVec;
+use warpsim_model::Bytes;
 
 #[derive(Clone, Debug, Default)]
 pub struct Part {
@@ -9,6 +10,8 @@ pub struct Part {
     pub sends: u32,
     /// It sends to these too.
     pub other_peers: SmallVec<[u32; 4]>,
+    /// It sends to each other rank of its server, which has so many, a message of a size of its own.
+    pub to_server: Option<(u32, Bytes)>,
     pub receives: u32,
     /// Who sends those, where they come in [slices](super::slices).
     pub senders: SmallVec<[u32; 4]>,

@@ -6,6 +6,7 @@ use warpsim_model::{Bytes, Impossible, Portable, Random, Warning};
 use super::account::{self, Extent};
 use super::description;
 use super::groups::Groups;
+use super::library::{self, gpu::Gpu};
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
 use super::slices::Slices;
@@ -28,6 +29,7 @@ pub struct Job<P> {
     pub(in crate::traffic) members: Members,
     groups: Groups,
     costs: HostCosts,
+    library: Option<Gpu>,
     slices: Slices,
     extent: Extent,
     volume: Volume,
@@ -61,6 +63,7 @@ impl<P: Program> Job<P> {
             program,
             members: entry.members.clone(),
             costs: *entry.host_costs(),
+            library: library::costs(entry),
             slices: Slices::new(entry),
             extent: Extent { start: entry.start, ranks, iterations },
             volume,
@@ -104,9 +107,19 @@ impl<P: Program> Job<P> {
 
     pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
-        let Self { program, members, groups, costs, slices, .. } = self;
+        let Self { program, members, groups, costs, library, slices, .. } = self;
         program.begin_turn(rank.progress_mut(), host);
-        Turn { program, members, groups, costs, slices: *slices, is_shown, rank, host }
+        Turn {
+            program,
+            members,
+            groups,
+            costs,
+            library: library.as_ref(),
+            slices: *slices,
+            is_shown,
+            rank,
+            host,
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use warpsim_model::{Bytes, Time};
 use super::double_tree::DoubleTree;
 use super::in_network::InNetwork;
 use super::part::Part;
+use super::rail_trees::RailTrees;
 use crate::host_costs::HostCosts;
 
 /// A chain has so many chunks for each rank, so that filling it takes little of its time, unless they would be too small.
@@ -16,6 +17,8 @@ const SMALLEST_CHUNK: Bytes = Bytes(8 << 10);
 pub enum Exchange {
     /// p − 1 times a block to the next rank.
     Ring,
+    /// The same, to the rank before.
+    RingBackwards,
     /// For k = 1 to p − 1: a block to rank r + k.
     Pairwise,
     /// A block to every other rank, all in one step.
@@ -41,6 +44,7 @@ pub enum Exchange {
     /// Each half of the vector, in chunks, up and down a tree of its own.
     DoubleTree,
     InNetwork(InNetwork),
+    RailTrees(RailTrees),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,11 +82,12 @@ pub struct Phase {
 impl Phase {
     pub fn steps(&self) -> u32 {
         match self.exchange {
-            Exchange::Ring | Exchange::Pairwise => self.ranks - 1,
+            Exchange::Ring | Exchange::RingBackwards | Exchange::Pairwise => self.ranks - 1,
             Exchange::Direct | Exchange::Star(_) => (self.ranks > 1).into(),
             Exchange::Binary(_) => self.ranks.ilog2(),
             Exchange::DoubleTree => self.trees().steps(),
             Exchange::InNetwork(stages) => stages.steps(),
+            Exchange::RailTrees(trees) => trees.steps(),
             Exchange::Chain(_) => self.ranks.checked_sub(2).map_or(0, |later| later + self.chunks()),
             _ => self.ranks.next_power_of_two().ilog2(),
         }
@@ -128,8 +133,13 @@ impl Phase {
                 return Bytes(self.vector.0.div_ceil(2 * u64::from(self.trees().chunks)).max(1));
             }
             Exchange::InNetwork(stages) => return stages.size,
+            Exchange::RailTrees(trees) => return trees.size,
             Exchange::Chain(_) => return Bytes(self.vector.0.div_ceil(self.chunks().into()).max(1)),
-            Exchange::Ring | Exchange::Pairwise | Exchange::Direct | Exchange::Star(_) => 1,
+            Exchange::Ring
+            | Exchange::RingBackwards
+            | Exchange::Pairwise
+            | Exchange::Direct
+            | Exchange::Star(_) => 1,
             Exchange::Butterfly(_, Share::Whole)
             | Exchange::Binomial(_)
             | Exchange::Binary(_)
@@ -163,6 +173,7 @@ impl Phase {
         let swap = |peer: u32| Part::new(peer % p, 1, 1);
         match self.exchange {
             Exchange::Ring => swap(rank + 1),
+            Exchange::RingBackwards => swap(rank + p - 1),
             Exchange::Pairwise => swap(rank + step + 1),
             Exchange::Direct => Part::new(rank + 1, p - 1, p - 1),
             Exchange::Butterfly(..) => swap(rank ^ self.power(step)),
@@ -187,6 +198,7 @@ impl Phase {
             }
             Exchange::DoubleTree => self.trees().part(rank, step),
             Exchange::InNetwork(stages) => stages.part(rank, step),
+            Exchange::RailTrees(trees) => trees.part(rank, step),
             Exchange::Chain(_) => {
                 let link = self.chain_link(rank).unwrap_or_default();
                 // Chunk c crosses link l in step l + c.
@@ -201,11 +213,15 @@ impl Phase {
     pub fn messages(&self) -> impl Iterator<Item = (f64, Bytes)> + use<> {
         let (phase, p) = (*self, f64::from(self.ranks));
         let (distinct, each) = match self.exchange {
-            Exchange::Ring | Exchange::Pairwise | Exchange::Direct => (self.steps().min(1), p * (p - 1.0)),
+            Exchange::Ring | Exchange::RingBackwards | Exchange::Pairwise | Exchange::Direct => {
+                (self.steps().min(1), p * (p - 1.0))
+            }
             Exchange::Binomial(_) | Exchange::Binary(_) | Exchange::Star(_) => (self.steps().min(1), p - 1.0),
             Exchange::DoubleTree => (self.steps().min(1), 4.0 * f64::from(self.trees().chunks) * (p - 1.0)),
             Exchange::Chain(_) => (self.steps().min(1), f64::from(self.chunks()) * (p - 1.0)),
             Exchange::InNetwork(stages) => (1, stages.messages().iter().sum()),
+            // They have several sizes, and list their own.
+            Exchange::RailTrees(_) => (0, 0.0),
             _ => (self.steps(), p),
         };
         (0..distinct).flat_map(move |step| {

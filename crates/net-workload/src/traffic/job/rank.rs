@@ -10,6 +10,7 @@ use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
+use super::library::gpu::{Gpu, Sent};
 use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
 use super::rings::Seat;
 use super::slices::Slices;
@@ -63,6 +64,8 @@ struct Running {
     since: Time,
     /// Of a collective: the step that it waits in, or is about to take.
     step: u32,
+    /// That step can't end before the rank has had the time to send its own messages.
+    sent_at: Time,
     ring: Option<Ring>,
 }
 
@@ -71,7 +74,7 @@ struct Ring {
     number: u32,
     /// How many share the vector.
     of: u32,
-    seat: Seat,
+    seat: Option<Seat>,
 }
 
 impl Running {
@@ -81,7 +84,8 @@ impl Running {
         let Some(Ring { number, of, seat }) = self.ring else {
             return Some((collective.step(place, self.step)?, first_tag.wrapping_add(self.step)));
         };
-        let step = collective.shared_among(of).step(seat.position, self.step)?;
+        let step =
+            collective.shared_among(of, number).step(seat.map_or(place, |it| it.position), self.step)?;
         Some((step, first_tag.wrapping_add(self.step * of + number)))
     }
 }
@@ -166,6 +170,7 @@ pub struct Turn<'a, P: Program> {
     pub members: &'a Members,
     pub groups: &'a Groups,
     pub costs: &'a HostCosts,
+    pub library: Option<&'a Gpu>,
     pub slices: Slices,
     /// Whether the timeline shows this rank.
     pub is_shown: bool,
@@ -226,6 +231,7 @@ impl<P: Program> Turn<'_, P> {
                 task,
                 since: now,
                 step: 0,
+                sent_at: now,
                 ring: None,
             };
             let goes_on = match task {
@@ -242,7 +248,9 @@ impl<P: Program> Turn<'_, P> {
                     false
                 }
                 Task::Collective { collective, .. } => {
-                    self.is_done_at_once(collective.preparation(self.costs), running)
+                    let launch =
+                        self.library.filter(|_| collective.ranks > 1).map_or(Time::ZERO, |it| it.launch);
+                    self.is_done_at_once(collective.preparation(self.costs).saturating_add(launch), running)
                 }
                 Task::Send { to, size, tag } => {
                     self.send(to, size, tag)?;
@@ -293,7 +301,7 @@ impl<P: Program> Turn<'_, P> {
     fn start_rings(
         &mut self,
         whole: Running,
-        seats: impl ExactSizeIterator<Item = Seat>,
+        seats: impl ExactSizeIterator<Item = Option<Seat>>,
     ) -> Result<(), Impossible> {
         let of = seats.len() as u32;
         self.rank.open_rings.entry(whole.id, || of);
@@ -321,13 +329,25 @@ impl<P: Program> Turn<'_, P> {
         };
         if collective.is_sliced() {
             let awaited = self.send_in_slices(&step, group, tag)?;
+            // A rank that ran ahead would take bandwidth from the chunks that are waited for.
+            if self.slices.count(step.size) > 1 && collective.spread.per_server == 1 {
+                let busiest = step.size * u64::from(2 * (collective.ranks - 1).min(2));
+                running.sent_at = self.host.now() + self.host.bandwidth().time_for(busiest);
+            }
             return Ok(self.receive(tag, awaited, *running)? && self.end_step(running));
         }
-        for peer in step.peers() {
-            let peer = running.ring.map_or(peer, |ring| ring.seat.successor);
-            let planned = Planned { task: running.id, places: [place, peer], size: step.size };
+        let mut sent = Sent::default();
+        for (peer, size) in step.messages() {
+            let peer = running.ring.and_then(|ring| ring.seat).map_or(peer, |seat| seat.successor);
+            let planned = Planned { task: running.id, places: [place, peer], size };
             let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
             self.send(self.program.member(group, peer), size, tag)?;
+            if self.library.is_some() {
+                sent.add(size, place / collective.spread.per_server == peer / collective.spread.per_server);
+            }
+        }
+        if let Some(library) = self.library {
+            running.sent_at = self.host.now().saturating_add(library.sending(&collective, &sent));
         }
         if let Some(InNetwork { portions, size: vector, .. }) = step.in_network() {
             let tree = self.groups.tree(&collective, group, place);
@@ -365,6 +385,10 @@ impl<P: Program> Turn<'_, P> {
         } else if running.ring.is_some() && work > Time::ZERO {
             self.rank.reducing_until = self.rank.reducing_until.max(self.host.now()) + work;
             work = self.rank.reducing_until - self.host.now();
+        }
+        work = work.max(running.sent_at.max(self.host.now()) - self.host.now());
+        if let (Some(library), Task::Collective { collective, .. }) = (self.library, &running.task) {
+            work = work.saturating_add(library.hop(collective));
         }
         running.step += 1;
         self.is_done_at_once(work, *running)
@@ -425,7 +449,7 @@ impl<P: Program> Turn<'_, P> {
             return;
         }
         self.rank.unfinished -= 1;
-        self.rank.account.add(&task, now);
+        self.rank.account.add(&task, since, now);
         if self.is_shown
             && since < now
             && let Some(activity) = self.program.activity(&self.rank.progress, id, &task)

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Invalid, Portable, Random, Time, Warning};
 
-use super::choice;
+use super::choice::{self, Named};
 use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
@@ -29,8 +29,10 @@ pub struct VectorKeys {
     /// The whole vector, which must be fixed: all that is reduced or gathered, or that a rank sends in an all-to-all.
     /// Only a barrier needs none. Default: none.
     size: Option<Size>,
-    /// The order of the exchanges. Default: the one that is estimated to be quickest for this size and group.
-    algorithm: Option<Algorithm>,
+    /// The order of the exchanges. Default: the choice of `host.library`.
+    #[serde(default)]
+    #[schemars(with = "Option<Algorithm>")]
+    algorithm: Named,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -82,10 +84,12 @@ pub fn collective(
         return Err(entry.keys.invalid("size", problem, "give one size, such as \"1MiB\""));
     };
     let layout = groups.layout(entry)?;
-    if let Some(algorithm) = algorithm {
-        choice::check(algorithm, own.operation, layout.ranks, entry)?;
-    }
-    groups.repeat(choice::preferring(algorithm, own.operation, vector, &layout, entry), None, entry)
+    let named = algorithm.of(own.operation);
+    named.map_or(Ok(()), |named| choice::check(named, own.operation, &layout, entry))?;
+    algorithm.check(entry)?;
+    let collective = choice::preferring(named, own.operation, vector, &layout, entry);
+    algorithm.ignore_unless_taken([(own.operation, collective.algorithm)].into_iter(), entry);
+    groups.repeat(collective, None, entry)
 }
 
 pub fn allreduce(

@@ -210,7 +210,11 @@ impl NicDesign {
         }
         let max_retries = given.max_retries.unwrap_or(if is_selective { 100 } else { DEFAULT_RETRIES });
         let max_retries = KEYS.within("max_retries", max_retries, 0..=u64::from(u16::MAX) - 1)? as u16;
-        let connections = match given.connections.unwrap_or(Connections::Count(1)) {
+        let connections = match given.connections.unwrap_or(Connections::Count(if is_sprayed {
+            1
+        } else {
+            parts.planes.into()
+        })) {
             Connections::Count(count) => {
                 Some(KEYS.within("connections", count, 1..=MOST_CONNECTIONS)? as u16)
             }

@@ -5,14 +5,18 @@ use serde::Deserialize;
 use warpsim_model::{Bandwidth, Bytes, Invalid};
 
 use crate::scenario::keys::Keys;
+use crate::traffic::job::choice::Named;
 use crate::traffic::job::collective::Algorithm;
 
 #[derive(Deserialize, JsonSchema)]
 pub struct ChakraKeys {
     /// The unit of a Chakra trace's `comm_size` and `tensor_size`. Default: `"1B"`.
     pub element: Option<Bytes>,
-    /// The algorithm of each collective that has it and whose group suits it. Default: each operation's own.
-    pub algorithm: Option<Algorithm>,
+    /// The algorithm of each collective that has it and whose group suits it, or a table of one for each operation.
+    /// Default: the library's choice.
+    #[serde(default)]
+    #[schemars(with = "Option<Algorithm>")]
+    pub algorithm: Named,
     /// The grid of ranks that a Chakra trace's `involved_dim` refers to, like ASTRA-sim's `npus_count`. The first varies
     /// fastest. Default: none.
     pub dimensions: Option<Vec<u32>>,
@@ -28,7 +32,7 @@ impl ChakraKeys {
     pub fn given(&self) -> [(&'static str, bool); 5] {
         [
             ("element", self.element.is_some()),
-            ("algorithm", self.algorithm.is_some()),
+            ("algorithm", self.algorithm.is_given()),
             ("dimensions", self.dimensions.is_some()),
             ("memory_bandwidth", self.memory_bandwidth.is_some()),
             ("storage_bandwidth", self.storage_bandwidth.is_some()),

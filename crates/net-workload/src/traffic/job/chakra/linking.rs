@@ -57,7 +57,7 @@ type Alltoalls = BTreeMap<(GroupId, usize), (Collective, bool)>;
 
 struct Linker<'a> {
     files: &'a Files,
-    algorithm: Option<Algorithm>,
+    algorithm: choice::Named,
     work: Work,
     groups: Groups<'a>,
     graph: Graph,
@@ -211,8 +211,10 @@ impl<'a> Linker<'a> {
         // A trace gives the size of a rank's input.
         let (algorithm, vector) = match operation {
             _ if comm_type == format::BARRIER => (Some(Algorithm::Bruck), Bytes::ZERO),
-            Operation::Allgather | Operation::Gather => (self.algorithm, self.work.size(node, layout.ranks)?),
-            _ => (self.algorithm, self.work.size(node, 1)?),
+            Operation::Allgather | Operation::Gather => {
+                (self.algorithm.of(operation), self.work.size(node, layout.ranks)?)
+            }
+            _ => (self.algorithm.of(operation), self.work.size(node, 1)?),
         };
         let choose = || choice::preferring(algorithm, operation, vector, layout, entry);
         let mut collective = *chosen.entry((comm_type, vector)).or_insert_with(choose);

@@ -10,7 +10,6 @@ use super::graph::Graph;
 use super::keys::ChakraKeys;
 use super::linking;
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::choice;
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::pattern::Job;
 use crate::traffic::job::program::{Group, Program, Resource, Task};
@@ -41,14 +40,14 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
 }
 
 fn compile(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
-    choice::check_servers(given.algorithm, entry)?;
+    given.algorithm.check(entry)?;
     let files = Files::find(path, entry)?;
     let mut graph = linking::link(&files, given, entry)?;
     let taken = graph.outline.forms.iter().filter_map(|(_, task)| match task {
-        Task::Collective { collective, .. } => Some(collective.algorithm),
+        Task::Collective { collective, .. } => Some((collective.operation, collective.algorithm)),
         _ => None,
     });
-    choice::ignore_unless_taken(given.algorithm, taken, entry);
+    given.algorithm.ignore_unless_taken(taken, entry);
     let mut estimate = Estimate::default();
     for (_, task) in graph.tasks() {
         match task {

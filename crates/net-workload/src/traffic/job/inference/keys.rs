@@ -47,7 +47,7 @@ impl Inference {
         entry: &mut Blueprint,
     ) -> Result<Self, Invalid> {
         let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
-        choice::check_servers(shape.algorithm, entry)?;
+        shape.algorithm.check(entry)?;
         entry.require_flops()?;
         entry.check_shared_endpoints()?;
         let instances = given.instances(&shape, &model, entry)?;
@@ -67,13 +67,21 @@ impl Inference {
             [Tensor, Expert].map(|kind| Layout::new(grid.groups(grid.axis(&[kind]), ranks), entry));
         let vectors =
             (0..=most_tokens.ilog2()).map(|power| model.bytes(f64::from(1 << power) * model.hidden));
-        let sums = Vec::from_iter(
-            vectors.map(|it| choice::preferring(shape.algorithm, Operation::Allreduce, it, &tensor, entry)),
-        );
+        let sums = Vec::from_iter(vectors.map(|it| {
+            choice::preferring(
+                shape.algorithm.of(Operation::Allreduce),
+                Operation::Allreduce,
+                it,
+                &tensor,
+                entry,
+            )
+        }));
         let route =
-            choice::preferring(Some(Algorithm::Direct), Operation::Alltoall, sums[0].vector, &expert, entry);
-        let taken = sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| it.algorithm);
-        choice::ignore_unless_taken(shape.algorithm, taken, entry);
+            choice::preferring(Some(Algorithm::Direct), Operation::Alltoall, sums[0].vector, &expert, entry)
+                .posted_by_gpus();
+        let taken =
+            sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| (it.operation, it.algorithm));
+        shape.algorithm.ignore_unless_taken(taken, entry);
         let operation_time = entry.host_costs().computing(1.0);
         let byte_time = match given.memory_bandwidth.or(entry.host_costs().memory_bandwidth) {
             Some(rate) => {

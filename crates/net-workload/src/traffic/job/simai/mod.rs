@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Invalid, Portable, Random, Time};
 
 use self::file::{Among, File, Layer, Phase};
 use super::choice;
-use super::collective::{Algorithm, Collective, Operation};
+use super::collective::{Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
 use super::pattern::Job;
@@ -55,10 +55,10 @@ pub struct Position {
 
 pub fn job(
     given: &TraceKeys,
-    algorithm: Option<Algorithm>,
+    algorithm: choice::Named,
     entry: &mut Blueprint,
 ) -> Result<Job<Layers>, Invalid> {
-    choice::check_servers(algorithm, entry)?;
+    algorithm.check(entry)?;
     let (path, keys, terms) = (&given.file, entry.keys, Terms::new(given, Time::from_ns(1), entry)?);
     let text = text_file::read(keys, "file", path, entry.inputs)?;
     let file = file::parse(&text, &terms).map_err(|flaw| flaw.blame(keys, "file", path))?;
@@ -80,7 +80,8 @@ pub fn job(
                 "recompute less",
             )
         })?;
-    choice::ignore_unless_taken(algorithm, layers.collectives.iter().map(|(it, _)| it.algorithm), entry);
+    algorithm
+        .ignore_unless_taken(layers.collectives.iter().map(|(it, _)| (it.operation, it.algorithm)), entry);
     let (ranks, volume) =
         (layers.ranks, layers.estimate(entry).volume(layers.ranks, ["file", "file"], entry)?);
     Ok(Job::new(layers, ranks, 1, volume, entry))
@@ -88,7 +89,7 @@ pub fn job(
 
 struct Builder<'a, 'b> {
     file: &'a File,
-    algorithm: Option<Algorithm>,
+    algorithm: choice::Named,
     entry: &'a Blueprint<'b>,
     layers: Layers,
     /// By [`Among`].
@@ -134,8 +135,10 @@ impl Builder<'_, '_> {
             let groups =
                 firsts.map(|first| (0..dimension.ranks).map(move |place| dimension.ahead(first, place)));
             let layout = self.layouts[among as usize].get_or_insert_with(|| Layout::new(groups, self.entry));
-            collectives
-                .push((choice::preferring(self.algorithm, operation, size, layout, self.entry), dimension));
+            collectives.push((
+                choice::preferring(self.algorithm.of(operation), operation, size, layout, self.entry),
+                dimension,
+            ));
             collectives.len() - 1
         });
         let awaited = if stream == MAIN { 0 } else { streams[MAIN].len() };

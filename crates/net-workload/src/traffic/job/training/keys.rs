@@ -15,7 +15,7 @@ use super::stage::Stage;
 use crate::scenario::key_set::Both;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::collective::Algorithm;
+use crate::traffic::job::collective::{Algorithm, Operation};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::experts;
@@ -82,14 +82,16 @@ pub fn job(
     let stragglers = given.stragglers.unwrap_or(Stragglers { count: 0, slowdown: 1.0 });
     keys.within("stragglers.count", stragglers.count, 0..=grid.ranks.into())?;
     keys.within("stragglers.slowdown", stragglers.slowdown, 1.0..=1000.0)?;
-    choice::check_servers(shape.algorithm, entry)?;
+    shape.algorithm.check(entry)?;
     entry.require_flops()?;
     let order = Shuffle::new(grid.ranks, &mut entry.random);
     let loads = experts::loads(&model, grid.degree(Expert), &mut entry.random);
 
     // The library's own all-to-alls know nothing of tokens, so they carry a copy for each expert.
-    let plain =
-        shape.algorithm.filter(|it| matches!(it, Algorithm::Direct | Algorithm::Pairwise | Algorithm::Bruck));
+    let plain = shape
+        .algorithm
+        .of(Operation::Alltoall)
+        .filter(|it| matches!(it, Algorithm::Direct | Algorithm::Pairwise | Algorithm::Bruck));
     let has_scale_up = entry.servers().scale_up.is_some();
     let dispatch = match plain {
         Some(_) => Dispatch::by_experts(&model, &loads),
@@ -116,7 +118,14 @@ pub fn job(
             .map(|it| if pipeline.order == Order::Dualpipe { it.mirrored() } else { it }),
         choose: &|operation, vector, axis, algorithm| {
             let layout = Layout::new(grid.groups(axis, grid.ranks), entry);
-            choice::preferring(algorithm.or(shape.algorithm), operation, vector, &layout, entry)
+            let chosen = choice::preferring(
+                algorithm.or(shape.algorithm.of(operation)),
+                operation,
+                vector,
+                &layout,
+                entry,
+            );
+            if operation == Operation::Alltoall && plain.is_none() { chosen.posted_by_gpus() } else { chosen }
         },
         // Only a direct exchange has a message for each pair of ranks, whose size can then be its own.
         dispatch_algorithm: plain.filter(|_| model.skew == 0.0).unwrap_or(Algorithm::Direct),
@@ -128,7 +137,7 @@ pub fn job(
         stages: (0..pipeline.stages).map(|stage| Stage::new(stage, &pipeline, &parts)).collect(),
         sharding: recipe.sharding,
         overlaps_data: recipe.overlaps(Overlap::Data),
-        overlap_cost: host.library.overlap_cost,
+        overlap_cost: host.library().overlap_cost.unwrap_or(0.0),
         activation_slice: model.bytes(tokens * model.hidden / f64::from(grid.degree(Tensor))),
         tokens: all_tokens,
         operations: all_tokens * computing.useful_operations,
@@ -143,9 +152,14 @@ pub fn job(
         stragglers,
     };
     training.warnings.extend(out_of_memory(&training, entry));
-    let by_servers = (plain.is_none() && training.grid.degree(Expert) > 1).then_some(Algorithm::Hierarchical);
-    let taken = training.layer.communications().map(|it| it.collective.algorithm).chain(by_servers);
-    choice::ignore_unless_taken(shape.algorithm, taken, entry);
+    let by_servers = (plain.is_none() && training.grid.degree(Expert) > 1)
+        .then_some((Operation::Alltoall, Algorithm::Hierarchical));
+    let taken = training
+        .layer
+        .communications()
+        .map(|it| (it.collective.operation, it.collective.algorithm))
+        .chain(by_servers);
+    shape.algorithm.ignore_unless_taken(taken, entry);
     let ranks = training.grid.ranks;
     let volume = estimate(&training, entry)?.volume(ranks, ["hidden", "iterations"], entry)?;
     Ok(Job::new(training, ranks, iterations, volume, entry))

@@ -10,6 +10,7 @@ use warpsim_model::{Bytes, Invalid};
 
 use self::grid::{Grid, Kind, Parallel};
 use self::presets::Preset;
+use super::choice::Named;
 use super::collective::Algorithm;
 use crate::scenario::keys::Keys;
 
@@ -50,8 +51,11 @@ pub struct ModelKeys {
     /// How it is split among ranks.
     #[serde(default)]
     pub parallel: Parallel,
-    /// The algorithm of each collective that has it and whose group suits it. Default: each operation's own.
-    pub algorithm: Option<Algorithm>,
+    /// The algorithm of each collective that has it and whose group suits it, or a table of one for each operation.
+    /// Default: the library's choice.
+    #[serde(default)]
+    #[schemars(with = "Option<Algorithm>")]
+    pub algorithm: Named,
 }
 
 /// Weights are those of one whole layer.

@@ -1,0 +1,40 @@
+//! Which algorithm a collective takes by default, as a real library would choose it.
+//!
+//! A choice reads the operation, the size, the servers and an endpoint's own ports. It never reads the switches, their
+//! routing or their faults, so two fabrics that are compared carry the same workload. See `journal/library.md`.
+
+pub mod gpu;
+mod mpi;
+
+use self::gpu::Gpu;
+use super::axes;
+use super::collective::{Algorithm, Collective};
+use crate::scenario::server_keys::LibraryKind;
+use crate::traffic::blueprint::Blueprint;
+
+fn kind(entry: &Blueprint) -> LibraryKind {
+    let library = entry.host_costs().library();
+    let has_gpus = library.has_costs() || entry.servers().scale_up.is_some();
+    library.kind.unwrap_or(if has_gpus { LibraryKind::Gpu } else { LibraryKind::Axes })
+}
+
+/// What the entry's library charges, if anything.
+pub fn costs(entry: &Blueprint) -> Option<Gpu> {
+    let library = entry.host_costs().library();
+    (kind(entry) == LibraryKind::Gpu && library.has_costs()).then(|| Gpu::new(library, entry))
+}
+
+/// The collective by the `named` algorithm or else the library's, and with the library's protocol.
+pub fn choose(collective: Collective, named: Option<Algorithm>, entry: &Blueprint) -> Collective {
+    let algorithm = match kind(entry) {
+        LibraryKind::Gpu => {
+            return match costs(entry) {
+                Some(gpu) => gpu.choose(collective, named),
+                None => Collective { protocol: None, ..Gpu::typical(entry).choose(collective, named) },
+            };
+        }
+        LibraryKind::Axes if axes::pay_for(&collective) => Algorithm::Axes,
+        LibraryKind::Axes | LibraryKind::Mpi => mpi::algorithm(&collective),
+    };
+    Collective { algorithm: named.unwrap_or(algorithm), ..collective }
+}

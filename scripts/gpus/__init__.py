@@ -1,0 +1,1 @@
+"""The tables that scripts/compare-gpus reads."""
