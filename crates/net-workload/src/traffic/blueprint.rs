@@ -35,8 +35,8 @@ pub struct Fabric<'a> {
     pub host: &'a HostCosts,
     /// The topology's `dimensions`, if it has that key.
     pub lattice: Option<&'a [u64]>,
-    /// Whether all routers along one of those are joined to each other.
-    pub has_meshed_axes: bool,
+    /// `topology.kind`.
+    pub kind: &'a str,
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
@@ -181,11 +181,11 @@ impl<'a> Blueprint<'a> {
         self.fabric.lattice.filter(|_| self.members.count == self.fabric.topology.shape().endpoints)
     }
 
-    /// The topology's `dimensions` and whether they are fully meshed, if each of its routers has one endpoint.
-    pub(super) fn chips(&self) -> Option<(&'a [u64], bool)> {
+    /// The topology's `dimensions` and `kind`, if each of its routers has one endpoint.
+    pub(super) fn chips(&self) -> Option<(&'a [u64], &'a str)> {
         let endpoints = u64::from(self.numbering().count());
         let dimensions = self.fabric.lattice.filter(|it| it.iter().product::<u64>() == endpoints)?;
-        Some((dimensions, self.fabric.has_meshed_axes))
+        Some((dimensions, self.fabric.kind))
     }
 
     pub(super) fn numbering(&self) -> &'a Numbering {

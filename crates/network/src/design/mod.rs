@@ -395,7 +395,7 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
-                has_meshed_axes: topology.name == "hyperx",
+                kind: topology.name,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,

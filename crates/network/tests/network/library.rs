@@ -171,7 +171,7 @@ fn servers_keep_an_alltoall_off_the_spines() {
 #[test]
 fn axes_fill_all_of_a_chips_links() {
     for (kind, dimensions, ranks, links) in
-        [("torus", "[16]", 16.0, 2), ("torus", "[4, 4, 4]", 64.0, 6), ("hyperx", "[8]", 8.0, 7)]
+        [("torus", "[16]", 16.0, 2), ("torus", "[4, 4, 4]", 64.0, 6), ("hyperx", "[8]", 8.0, 7), ("mesh", "[8]", 8.0, 1)]
     {
         let study = Study::whole(LINKS).with(&format!(
             "topology = {{ kind = '{kind}', dimensions = {dimensions}, endpoints_per_router = 1 }}

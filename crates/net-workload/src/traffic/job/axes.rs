@@ -22,15 +22,17 @@ pub struct Axes {
     /// Those of more than one chip, the fastest first, and then zeros. All are zero for a group that fills no box.
     lengths: [u16; MOST_AXES],
     is_meshed: bool,
+    /// Whether any of them wraps. Along a line, one ring already takes the links both ways, by its last hop.
+    wraps: bool,
     /// The one whose phases these are.
     pub lane: u8,
 }
 
 impl Axes {
-    /// The box of a `group` among chips in so many `dimensions`.
-    pub fn of(group: &[EndpointId], (dimensions, is_meshed): (&[u64], bool)) -> Option<Self> {
+    /// The box of a `group` among chips in so many `dimensions`, in this `kind` of topology.
+    pub fn of(group: &[EndpointId], (dimensions, kind): (&[u64], &str)) -> Option<Self> {
         let (first, last) = (u64::from(group.first()?.0), u64::from(group.last()?.0));
-        let (mut axes, mut count, mut stride) = (Self { is_meshed, ..Self::default() }, 0, 1);
+        let (mut axes, mut count, mut stride) = (Self { is_meshed: kind == "hyperx", ..Self::default() }, 0, 1);
         let mut filled = vec![first];
         for &dimension in dimensions {
             let length = (last / stride % dimension).checked_sub(first / stride % dimension)? + 1;
@@ -40,6 +42,7 @@ impl Axes {
             if length > 1 {
                 *axes.lengths.get_mut(count)? = length.try_into().ok()?;
                 filled = (0..length).flat_map(|nth| filled.iter().map(move |it| it + nth * stride)).collect();
+                axes.wraps |= kind == "torus" && length == dimension && length > 2;
                 count += 1;
             }
             stride *= dimension;
@@ -53,7 +56,7 @@ impl Axes {
 
     /// There are none if the group fills no box.
     pub fn lanes(&self) -> u32 {
-        self.count() as u32 * if self.is_meshed { 1 } else { 2 }
+        self.count() as u32 * if self.wraps { 2 } else { 1 }
     }
 
     /// Those of its lane, which has this much of the `vector`.
