@@ -112,7 +112,8 @@ Some things that the entries take for granted:
 - [A training step as it is done now](training.md): schedules as lists, the cost of overlap, tokens by server, and how the bubble is found. It replaces the part of the entry above that is about training.
 - [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
-- [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
+- [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time. The next entry replaces it.
+- [Choosing as a library does](library.md): NCCL's and MPI's choices, their costs, forwarding and planes.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.

@@ -1,5 +1,7 @@
 # Choosing a collective's algorithm
 
+[Choosing as a library does](library.md) replaces this.
+
 ## The problem
 
 Defaults changed at fixed sizes. On 128 GPUs an allreduce of 2,048 B took 3.3 µs and one of 2,049 B took 159, and a broadcast of 4,095 KiB took 400 µs where one of 4 MiB took 78.

@@ -26,4 +26,4 @@ Now the host pays for whole chunks, and only what takes a NIC is cut: `a_double_
 
 An independent test of the collectives found that 64 MiB among 30 ranks on one Ethernet switch takes 4,137 µs under `roce` and 4,106 under `uet`, for the formula's 3,007. 256 MiB among 8 takes 1.5 times its formula. 0.2.0 had it too.
 By a reading of the code, those NICs serve their connections in turn, whatever the order of the slices. So a later step's chunks take bandwidth from those that are waited for.
-No fix was tried. The expected failure is `a_large_double_tree_over_connections_takes_the_time_of_its_formula`.
+It was [fixed later](../library.md#smaller-decisions).

@@ -127,7 +127,7 @@ fn a_key_overrides_its_machine() {
 }
 
 #[test]
-fn in_network_in_one_server_is_the_scale_up_switchs_or_is_refused() {
+fn in_network_in_one_server_is_the_scale_up_switchs_or_is_said_to_do_nothing() {
     let study = collective(
         &h100s(1).with("router.reduction = true"),
         "allreduce",
@@ -135,7 +135,13 @@ fn in_network_in_one_server_is_the_scale_up_switchs_or_is_refused() {
         ", algorithm = 'in-network'",
     );
     assert_eq!(choice(&study.run()), "nvls simple");
-    let refusal = study.with("servers.scale_up.reduction = false").build().err().unwrap();
+    let mut unable = study.with("servers.scale_up.reduction = false");
+    unable.build().unwrap();
+    assert!(
+        unable.ignored.contains(&"traffic.0.algorithm".to_owned())
+            && choice(&unable.run()).starts_with("ring")
+    );
+    let refusal = collective(&unable, "allreduce", "1MiB", ", algorithm = 'nvls'").build().err().unwrap();
     assert_eq!(refusal.key, "traffic.0.algorithm");
 }
 
@@ -170,9 +176,12 @@ fn servers_keep_an_alltoall_off_the_spines() {
 
 #[test]
 fn axes_fill_all_of_a_chips_links() {
-    for (kind, dimensions, ranks, links) in
-        [("torus", "[16]", 16.0, 2), ("torus", "[4, 4, 4]", 64.0, 6), ("hyperx", "[8]", 8.0, 7), ("mesh", "[8]", 8.0, 1)]
-    {
+    for (kind, dimensions, ranks, links) in [
+        ("torus", "[16]", 16.0, 2),
+        ("torus", "[4, 4, 4]", 64.0, 6),
+        ("hyperx", "[8]", 8.0, 7),
+        ("mesh", "[8]", 8.0, 1),
+    ] {
         let study = Study::whole(LINKS).with(&format!(
             "topology = {{ kind = '{kind}', dimensions = {dimensions}, endpoints_per_router = 1 }}
              links.bandwidth = {{ endpoint = '{}Gbps', local = '400Gbps' }}",

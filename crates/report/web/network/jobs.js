@@ -84,7 +84,7 @@ function jobsSection({ result, settings, network }) {
     "collectives" in job && [
       distributionName({ traffic }, settings),
       count(job.ranks),
-      count(job.collectives),
+      count(job.collective_count ?? job.collectives),
       time(job.iteration_time_ps),
       time(job.exposed_communication_ps),
       percent(job.exposed_communication_ps / job.iteration_time_ps),

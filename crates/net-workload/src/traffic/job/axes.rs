@@ -32,7 +32,8 @@ impl Axes {
     /// The box of a `group` among chips in so many `dimensions`, in this `kind` of topology.
     pub fn of(group: &[EndpointId], (dimensions, kind): (&[u64], &str)) -> Option<Self> {
         let (first, last) = (u64::from(group.first()?.0), u64::from(group.last()?.0));
-        let (mut axes, mut count, mut stride) = (Self { is_meshed: kind == "hyperx", ..Self::default() }, 0, 1);
+        let (mut axes, mut count, mut stride) =
+            (Self { is_meshed: kind == "hyperx", ..Self::default() }, 0, 1);
         let mut filled = vec![first];
         for &dimension in dimensions {
             let length = (last / stride % dimension).checked_sub(first / stride % dimension)? + 1;

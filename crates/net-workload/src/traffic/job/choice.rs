@@ -136,7 +136,8 @@ pub fn check(
         );
         return Err(entry.keys.invalid("group_size", problem, fix));
     }
-    if fitted(algorithm, operation, layout, entry).is_some() {
+    // Groups that no switch can serve take their default in place of `in-network`.
+    if algorithm == Algorithm::InNetwork || fitted(algorithm, operation, layout, entry).is_some() {
         return Ok(());
     }
     let (problem, fix) = match algorithm {
@@ -145,8 +146,8 @@ pub fn check(
             "use a torus, mesh or HyperX with one endpoint at each router, or another algorithm",
         ),
         _ => (
-            "finds no switch that can reduce for this group",
-            "set `servers.scale_up.reduction = true` for an allreduce, or use another algorithm",
+            "needs a scale-up switch that can reduce",
+            "set `servers.scale_up.reduction = true`, or use another algorithm",
         ),
     };
     Err(entry.keys.invalid("algorithm", format!("{} {problem}", quoted(algorithm)), fix))
