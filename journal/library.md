@@ -33,5 +33,5 @@ Trees and NVLS send a message to each other rank of a server, and not along a ch
 - **Planes.** Picking `direct` to reach them has p² messages and hashes unevenly. Instead `ecmp` has a connection for each plane, and a credit NIC never pins a flow: 16 MiB on eight planes of RoCE take 690 µs, for the wire's 650.
   Doing that for jobs alone would make a NIC's state depend on the traffic, which a what-if may change.
 - **A line has one ring.** Two rings in opposite directions were tried first, as on a torus. On a mesh of eight they took 429 µs for one ring's 317, since each one's last hop crosses all of the other's links.
-- **`double-tree` over connections.** Ranks with little to send ran ahead, and their later chunks took turns with those that were awaited. A step now lasts as long as the busiest rank's NIC needs:
+- **`double-tree` over connections.** Ranks with little to send ran ahead, and their later chunks took turns with those that were awaited. A step there now lasts as long as the busiest rank's NIC needs (among credit routers that cost 1%, and is not done):
   64 MiB among 30 ranks went from 4,137 µs to 3,422 under `roce`, for the formula's 3,007.

@@ -40,6 +40,7 @@ pub struct Fabric<'a> {
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
+    pub has_connections: bool,
 }
 
 /// When a traffic entry begins, and where it runs.
@@ -240,6 +241,11 @@ impl<'a> Blueprint<'a> {
     /// Whether the transport acknowledges packets.
     pub fn acknowledges(&self) -> bool {
         self.fabric.acknowledges
+    }
+
+    /// Whether a NIC has connections, which take turns at its link.
+    pub(super) fn has_connections(&self) -> bool {
+        self.fabric.has_connections
     }
 
     /// The fastest endpoint's bandwidth over all planes, or `host.bandwidth` if that is less. Every [`Cost`] is reckoned at it.

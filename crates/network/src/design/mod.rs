@@ -399,6 +399,7 @@ impl Network {
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
+                has_connections: transports::of(given.transport.kind).is_some(),
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);

@@ -208,7 +208,7 @@ fn a_collective_keeps_to_the_dimensions_that_it_involves() {
 fn involved_dimensions_that_are_not_known_are_refused_with_the_key_that_would_tell() {
     let spanning =
         |involved: &[bool]| trace(&[&[Node::collective(ALLGATHER, 100, "").spanning(involved)][..]; 4]);
-    assert_eq!(spanning(&[true, true]).check().count("messages/sent"), 4 * 3);
+    assert_eq!(spanning(&[true, true]).check().count("traffic/0/collectives/0/ranks"), 4);
     for (mut study, words) in [
         (spanning(&[true, false]), "x.0.et, node 0: its `involved_dim` leaves out a dimension"),
         (with_keys(spanning(&[true]), "dimensions = [2, 2]"), "fewer than 2 dimensions"),
@@ -222,7 +222,7 @@ fn involved_dimensions_that_are_not_known_are_refused_with_the_key_that_would_te
 #[test]
 fn a_group_may_be_named_as_older_traces_and_astra_sim_do() {
     let nodes = [Node::collective(ALLGATHER, 8, "0")];
-    assert_eq!(trace(&[&nodes[..]; 4]).check().count("messages/sent"), 4 * 3);
+    assert_eq!(trace(&[&nodes[..]; 4]).check().count("traffic/0/collectives/0/ranks"), 4);
     let of = |group| [Node::collective(ALLGATHER, 8, "").with_number("comm_group", group)];
     let study =
         trace(&[&of(1), &of(1), &of(2), &of(2)]).named_file("x.json", r#"{"1": [0, 1], "2": [2, 3]}"#);

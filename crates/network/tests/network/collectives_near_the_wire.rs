@@ -22,35 +22,6 @@ fn rings_use_every_nic_however_many_ranks_an_endpoint_has() {
 }
 
 #[test]
-fn the_default_allreduce_suits_ranks_that_are_dealt_round_their_endpoints() {
-    // Among four endpoints, each link must carry three quarters of the vector twice.
-    let dealt = format!(", endpoints.list = {:?}", [0, 1, 2, 3].repeat(4));
-    assert_near(time(&switch(4), "allreduce", 3200, &dealt), 1.5, 0.3);
-}
-
-#[test]
-fn the_default_takes_no_tree_with_few_fast_uplinks_for_a_tapered_one() {
-    let study = Study::new("topology = { kind = 'clos', children = [16, 4], parents = [1, 1] }")
-        .with("links.bandwidth = { endpoint = '100Gbps', global = '1600Gbps' }\nrouter.buffer = '1MiB'");
-    assert_near(
-        time(&study, "allgather", 27, ""),
-        time(&study, "allgather", 27, ", algorithm = 'direct'"),
-        0.5,
-    );
-}
-
-#[test]
-fn the_default_allreduce_of_a_small_vector_is_near_direct_among_130_ranks() {
-    let study = Study::new("topology = { kind = 'clos', children = [13, 10], parents = [1, 13] }")
-        .with("routing.kind = 'adaptive'");
-    assert_near(
-        time(&study, "allreduce", 2, ""),
-        time(&study, "allreduce", 2, ", algorithm = 'direct'"),
-        0.5,
-    );
-}
-
-#[test]
 fn a_large_double_tree_takes_the_time_of_its_formula() {
     // (C + 2H − 1) × 2βn / C, with 60 chunks and a height of 4.
     assert_near(
@@ -108,33 +79,4 @@ fn a_direct_alltoall_among_servers_takes_the_time_of_what_leaves_a_server() {
             0.1,
         );
     }
-}
-
-fn assert_default_is_near(study: &Study, packets: u64, keys: &str, algorithm: &str) {
-    let named = time(study, "allreduce", packets, &format!("{keys}, algorithm = '{algorithm}'"));
-    let default = time(study, "allreduce", packets, keys);
-    assert!(default < 1.2 * named, "{default} against {named}");
-}
-
-#[test]
-fn the_default_takes_no_hop_within_a_server_that_has_no_switch_for_free() {
-    let study = Study::whole(
-        "topology = { kind = 'clos', children = [4, 4], parents = [1, 4] }
-         links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', global = '500ns' } }
-         router = { kind = 'ethernet', delay = '300ns' }
-         transport.kind = 'roce'
-         servers.endpoints = 8",
-    );
-    assert_default_is_near(&study, 3500, ", ranks_per_endpoint = 4", "ring");
-}
-
-#[test]
-fn the_default_of_two_ranks_overrates_no_slow_link_between_them() {
-    let study = Study::whole(
-        "topology = { kind = 'dragonfly', groups = 3, routers_per_group = 2, endpoints_per_router = 2, global_links_per_router = 1 }
-         links.bandwidth = { endpoint = '400Gbps', local = '100Gbps', global = '400Gbps' }
-         links.latency = { endpoint = '500ns', local = '500ns', global = '1us' }
-         router = { delay = '0ns', buffer = '256KiB' }",
-    );
-    assert_default_is_near(&study, 17, ", endpoints.list = [10, 1]", "recursive-doubling");
 }

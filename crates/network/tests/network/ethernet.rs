@@ -392,9 +392,11 @@ fn a_transport_that_needs_what_the_switch_lacks_is_warned_of_by_key() {
 }
 
 #[test]
-fn a_flow_uses_all_planes_unless_its_load_balancing_pins_it() {
-    for (balancing, planes) in [("reps", 4), ("oblivious", 4), ("ecmp", 1)] {
-        let study = tree().with(&format!("topology.planes = 4\ntransport.load_balancing = '{balancing}'"));
+fn a_flow_uses_all_planes_unless_it_has_one_connection_that_is_pinned() {
+    for (balancing, planes) in
+        [("'reps'", 4), ("'oblivious'", 4), ("'ecmp'", 4), ("'ecmp'\ntransport.connections = 1", 1)]
+    {
+        let study = tree().with(&format!("topology.planes = 4\ntransport.load_balancing = {balancing}"));
         let run = one_flow(&study, 4000).run();
         assert_near(end(&run), (4000 / planes * PACKET_PS) as f64, 0.03);
     }

@@ -183,7 +183,9 @@ fn a_flow_goes_by_the_links_of_its_own_endpoints() {
 
 #[test]
 fn a_receiver_grants_all_its_planes_and_each_no_more_than_it_carries() {
-    let study = fabric().with(RCCC).with("topology.planes = 4\ntransport.load_balancing = 'ecmp'");
+    let study = fabric()
+        .with(RCCC)
+        .with("topology.planes = 4\ntransport = { load_balancing = 'ecmp', connections = 1 }");
     let outcome = flood(&study, 64, "2MiB").run();
     assert!(slowdown(&outcome) < 0.4, "{}", slowdown(&outcome));
     assert!(outcome.real("packets/trimmed") < 0.1 * outcome.real("packets/delivered"));

@@ -77,9 +77,9 @@ fn sends_and_computes() -> Study {
 fn a_chakra_send_lasts_as_long_as_the_planes_that_it_takes_need() {
     let planes = sends_and_computes().with("topology.planes = 4");
     for (study, planes_taken) in [
-        (planes.clone(), 1.0),
+        (planes.clone(), 4.0),
         (planes.with("routing.kind = 'spray'"), 4.0),
-        (ethernet(&planes).with("transport.load_balancing = 'ecmp'"), 1.0),
+        (ethernet(&planes).with("transport = { load_balancing = 'ecmp', connections = 1 }"), 1.0),
         (ethernet(&planes), 4.0),
     ] {
         assert_near(time(&study) as f64 - 1e9, 1e8 / planes_taken, 0.01);

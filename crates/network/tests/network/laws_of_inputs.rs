@@ -28,6 +28,8 @@ fn write_defaults(table: &mut Table, schema: &Value) {
             None if !schema["default"].is_null() => {
                 table.insert(key.clone(), toml::Value::try_from(&schema["default"]).unwrap());
             }
+            // A machine may give all its keys, so none is required. But the table itself adds a switch.
+            None if key == "scale_up" => {}
             None if schema["properties"].is_object() && schema["required"].is_null() => {
                 let mut inner = Table::new();
                 write_defaults(&mut inner, schema);

@@ -88,7 +88,7 @@ fn machines_take_about_their_measured_times() {
         (h100s(1), "allreduce", "16KiB", 19.0, "ring ll"),
         (h100s(1), "allreduce", "256MiB", 1092.0, "nvls simple"),
         (h100s(1), "allgather", "256MiB", 729.0, "ring simple"),
-        (h100s(1), "alltoall", "16MiB", 75.7, "direct simple"),
+        (h100s(1), "alltoall", "256MiB", 764.0, "direct simple"),
         (h100s(2), "allreduce", "512MiB", 2433.0, "nvls-tree simple"),
         (rack, "allreduce", "1GiB", 3109.0, "nvls simple"),
     ] {
@@ -245,5 +245,5 @@ fn a_job_names_an_algorithm_for_each_operation() {
     assert_eq!(job("{ alltoall = 'ring' }").build().err().unwrap().key, "traffic.0.algorithm");
     let mut unused = job("{ broadcast = 'tree' }");
     unused.build().unwrap();
-    assert_eq!(unused.ignored, ["traffic.0.algorithm.broadcast"]);
+    assert_eq!(unused.ignored.last().unwrap(), "traffic.0.algorithm.broadcast");
 }

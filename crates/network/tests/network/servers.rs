@@ -18,16 +18,15 @@ fn delivered_by_plane(run: &Outcome) -> [u64; 4] {
 }
 
 #[test]
-fn a_flow_is_spread_evenly_over_all_planes_unless_its_routing_pins_it() {
+fn a_flow_is_spread_evenly_over_all_planes_under_any_routing() {
     let message = "messages = 1, size = '480000B', arrivals = 'together'";
-    let [spread, pinned] =
-        ["spray", "minimal"].map(|kind| planes(kind).with(UNRELIABLE).flow(0, 1, message).check());
-    assert_eq!(delivered_by_plane(&spread), [100 * 1250; 4]);
-    // No two of a sender's packets start in the same picosecond.
-    assert_eq!(spread.count("completion_time_ps"), 50_000 + 100 * PACKET_PS + 3);
-    assert_eq!(delivered_by_plane(&pinned).into_iter().max(), Some(400 * 1250));
-    assert_eq!(pinned.count("completion_time_ps"), 50_000 + 400 * PACKET_PS);
-    assert_eq!(["routers", "inventory/links/endpoint"].map(|key| spread.count(key)), [48, 128]);
+    for kind in ["spray", "minimal"] {
+        let spread = planes(kind).with(UNRELIABLE).flow(0, 1, message).check();
+        assert_eq!(delivered_by_plane(&spread), [100 * 1250; 4]);
+        // No two of a sender's packets start in the same picosecond.
+        assert_eq!(spread.count("completion_time_ps"), 50_000 + 100 * PACKET_PS + 3);
+        assert_eq!(["routers", "inventory/links/endpoint"].map(|key| spread.count(key)), [48, 128]);
+    }
 }
 
 #[test]
@@ -124,7 +123,9 @@ fn a_flow_through_a_scale_up_switch_sets_off_its_trigger_without_acknowledgement
 /// The endpoints of each entry, by rank, where each gathers to its first.
 fn placed(study: &Study, selections: &[&str]) -> Vec<Vec<u64>> {
     let entry = |it| {
-        format!("{{ kind = 'collective', operation = 'scatter', size = '1200B', endpoints = {{ {it} }} }}")
+        format!(
+            "{{ kind = 'collective', operation = 'scatter', algorithm = 'direct', size = '1200B', endpoints = {{ {it} }} }}"
+        )
     };
     let entries = Vec::from_iter(selections.iter().map(entry)).join(", ");
     let run = study.with(&format!("traffic = [{entries}]\noutput.records = ['messages']")).run();

@@ -190,8 +190,9 @@ fn small_buffers_are_not_blamed_where_something_else_is_slower() {
 
 #[test]
 fn a_window_that_holds_back_the_few_who_pace_a_ring_is_named() {
-    let ring =
-        long_path().with("topology.endpoints_per_router = 32").traffic("kind = 'allreduce', size = '4MB'");
+    let ring = long_path()
+        .with("topology.endpoints_per_router = 32")
+        .traffic("kind = 'allreduce', algorithm = 'ring', size = '4MB'");
     let throttled = ring.with("transport.window = '12000B'");
     assert_eq!(codes(&throttled), ["window_limited"]);
     assert!(

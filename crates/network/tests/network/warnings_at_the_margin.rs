@@ -183,7 +183,7 @@ fn a_wait_behind_one_packet_is_no_congestion_that_excuses_a_small_window() {
         links = { bandwidth = '100Gbps', latency = { endpoint = '20ns', local = '100ns' } }
         router = { delay = '50ns', buffer = '4MiB' }
         transport.retransmit_after = '200ms'
-        traffic = [{ kind = 'allreduce', size = '4MiB' }]",
+        traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '4MiB' }]",
     );
     let (is_warned, gain) = window_verdict(&study, "8KiB", "32KiB");
     assert!(gain > 0.25 && is_warned, "{gain}");

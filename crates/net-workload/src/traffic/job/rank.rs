@@ -329,8 +329,8 @@ impl<P: Program> Turn<'_, P> {
         };
         if collective.is_sliced() {
             let awaited = self.send_in_slices(&step, group, tag)?;
-            // A rank that ran ahead would take bandwidth from the chunks that are waited for.
-            if self.slices.count(step.size) > 1 && collective.spread.per_server == 1 {
+            if self.slices.are_paced && self.slices.count(step.size) > 1 && collective.spread.per_server == 1
+            {
                 let busiest = step.size * u64::from(2 * (collective.ranks - 1).min(2));
                 running.sent_at = self.host.now() + self.host.bandwidth().time_for(busiest);
             }

@@ -11,22 +11,26 @@ use crate::traffic::blueprint::Blueprint;
 /// A few of these fit in a switch's buffer, and smaller ones would only add messages.
 pub const SMALLEST: Bytes = Bytes(8 << 10);
 
-/// The size of a slice.
 #[derive(Clone, Copy)]
-pub struct Slices(Bytes);
+pub struct Slices {
+    size: Bytes,
+    /// Connections take turns whatever the order of the slices, so a rank that ran ahead would take bandwidth from the chunks
+    /// that are waited for. Each step then lasts as long as the busiest rank's NIC needs.
+    pub are_paced: bool,
+}
 
 impl Slices {
     /// They are whole packets.
     pub fn new(entry: &Blueprint) -> Self {
-        Self(Bytes(SMALLEST.0.next_multiple_of(entry.mtu().0)))
+        Self { size: Bytes(SMALLEST.0.next_multiple_of(entry.mtu().0)), are_paced: entry.has_connections() }
     }
 
     pub fn count(self, message: Bytes) -> u32 {
-        (message.0 / self.0.0).clamp(1, (u32::MAX / 4).into()) as u32
+        (message.0 / self.size.0).clamp(1, (u32::MAX / 4).into()) as u32
     }
 
     /// The bytes of a message in its first so many slices. The last takes what is left over.
     pub fn bytes_in(self, slices: u32, message: Bytes) -> Bytes {
-        if slices < self.count(message) { self.0 * slices.into() } else { message }
+        if slices < self.count(message) { self.size * slices.into() } else { message }
     }
 }
