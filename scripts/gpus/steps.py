@@ -31,7 +31,7 @@ FLASH_2_ON_HOPPER = 1.8e14
 PORTS = 128
 # From so many GPUs on, a virtual stage's identical layers are simulated in these two numbers, and the time is extrapolated.
 MANY_GPUS = 64
-FEW_LAYERS = (2, 4)
+FEW_LAYERS = (1, 2)
 
 
 def simulate(row: Row, run: Callable[[Keys], Keys]) -> float:
