@@ -76,7 +76,12 @@ impl<S> Output<S> {
     /// In [`conclude`](crate::Model::conclude): has each cell of a real column published as its share of `whole`,
     /// which is 1 at most. So rows can be recorded, and stored, before a total that they depend on is known.
     pub fn publish_as_shares(&mut self, table: TableId, column: usize, whole: f64) {
-        self.shares.push(Shares { table, column, whole });
+        self.shares.push(Shares { table, column, whole, most: 1.0 });
+    }
+
+    /// Likewise for a quotient that may be above 1, such as a mean over a time that is not known until the end.
+    pub fn publish_as_quotients(&mut self, table: TableId, column: usize, divisor: f64) {
+        self.shares.push(Shares { table, column, whole: divisor, most: f64::MAX });
     }
 
     /// In [`conclude`](crate::Model::conclude): fills the table of a series. `convert` is given each interval that was
@@ -139,15 +144,17 @@ pub struct Shares {
     table: TableId,
     column: usize,
     whole: f64,
+    most: f64,
 }
 
 impl Shares {
     /// What turns a column's recorded cells into those that are published. A share of nothing is zero.
     pub fn conversion(all: &[Self], table: TableId, column: usize) -> impl Fn(Cell) -> Cell + use<> {
-        let whole =
-            all.iter().find(|each| (each.table, each.column) == (table, column)).map(|each| each.whole);
-        move |cell| match whole.filter(|_| cell != Cell::NULL) {
-            Some(whole) if whole > 0.0 => (f64::from_bits(cell.0) / whole).min(1.0).into(),
+        let shares = all.iter().find(|each| (each.table, each.column) == (table, column)).copied();
+        move |cell| match shares.filter(|_| cell != Cell::NULL) {
+            Some(Self { whole, most, .. }) if whole > 0.0 => {
+                (f64::from_bits(cell.0) / whole).min(most).into()
+            }
             Some(_) => 0.0.into(),
             None => cell,
         }

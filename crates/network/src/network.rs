@@ -127,6 +127,15 @@ impl Network {
         self.faults.outages().chain(self.circuits.darkness())
     }
 
+    /// When links fail or are repaired, and circuits change. One that is dark from the start is a part of the design.
+    pub(crate) fn link_changes(&self) -> Vec<Time> {
+        let edges = |(.., outages): (_, _, &[Range<Time>])| {
+            Vec::from_iter(outages.iter().flat_map(|it| [it.start, it.end]))
+        };
+        let circuits = self.circuits.darkness().flat_map(edges).filter(|&time| time > Time::ZERO);
+        self.faults.outages().flat_map(edges).chain(circuits).collect()
+    }
+
     /// Whether a port's link loses all the packets that start at this time.
     pub(crate) fn is_out(&self, (lp, port): (LpId, PortId), time: Time) -> bool {
         self.faults.is_down(lp, port, time) || self.circuits.is_dark((lp, port), time)

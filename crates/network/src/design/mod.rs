@@ -223,7 +223,8 @@ impl FromScenario for Network {
             network.booking_horizon =
                 network.forest.begins(|entry| network.traffic_scopes[entry.index()].start);
         }
-        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names);
+        let changes = network.link_changes();
+        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names, &changes);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {

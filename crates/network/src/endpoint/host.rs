@@ -27,15 +27,29 @@ pub struct HostState {
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
-    /// Of the messages received. Their sum is in picoseconds, and outgrows a [`Time`].
-    total_latency: Wide,
+    /// Of the messages received that were created in the measuring window.
+    mean_latency: Mean,
     worst_latency: Time,
 }
 
-/// It is aligned as a word is, since an LP's state begins a word before a cache line ends.
+/// A sum of picoseconds, which outgrows a [`Time`], above a count. It is aligned as a word is, since an LP's state begins a word
+/// before a cache line ends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 #[repr(C, packed(8))]
-struct Wide(u128);
+struct Mean(u128);
+
+impl Mean {
+    const COUNT_BITS: u32 = 40;
+
+    #[inline(always)]
+    fn add(&mut self, time: Time) {
+        self.0 += u128::from(time.0) << Self::COUNT_BITS | 1;
+    }
+
+    fn get(self) -> Option<u64> {
+        (self.0 >> Self::COUNT_BITS).checked_div(self.0 % (1 << Self::COUNT_BITS)).map(|mean| mean as u64)
+    }
+}
 
 impl HostState {
     /// Starts its traffic patterns.
@@ -63,7 +77,7 @@ impl HostState {
             chassis,
             messages_received: 0,
             bytes_received: 0,
-            total_latency: Wide(0),
+            mean_latency: Mean(0),
             worst_latency: Time::ZERO,
         }
     }
@@ -173,8 +187,10 @@ impl HostState {
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
-        self.total_latency.0 += u128::from((cx.now() - created).0);
-        self.worst_latency = self.worst_latency.max(cx.now() - created);
+        if network.recording.window.contains(created) {
+            self.mean_latency.add(cx.now() - created);
+            self.worst_latency = self.worst_latency.max(cx.now() - created);
+        }
         cx.observe(Observation::Completed(Message::new(sender, nic.id(), manifest, cx.now())));
         let pattern = &network.traffic[entry.index()];
         if !pattern.reacts() {
@@ -238,9 +254,9 @@ impl HostState {
         self.chassis.as_ref().map_or(Time::ZERO, |chassis| chassis.sender.booked_until)
     }
 
-    /// The mean and the greatest latency of the messages received, in picoseconds, if there were any.
+    /// The mean and the greatest latency of the measured messages, in picoseconds, if there were any.
     pub fn latencies(&self) -> [Option<u64>; 2] {
-        let mean = self.total_latency.0.checked_div(self.messages_received.into()).map(|mean| mean as u64);
+        let mean = self.mean_latency.get();
         [mean, mean.map(|_| self.worst_latency.0)]
     }
 

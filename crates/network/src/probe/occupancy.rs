@@ -97,14 +97,15 @@ impl Occupancy {
         self.leaving.iter().filter(move |it| it.gone_at > now).filter_map(|it| Some((it.output?, it.bytes)))
     }
 
-    /// Each buffer that has ever held anything, with its peak, and its mean if any of the measuring window is before the `end`.
-    pub fn totals(&self, end: Time, network: &Network) -> Vec<(Lane, u32, Option<f64>)> {
-        let (mut last, window) = (self.clone(), network.recording.window);
-        last.catch_up(end, network);
-        let length = end.min(window.end()).saturating_sub(window.from());
+    /// Each buffer that has ever held anything, with its peak, and its bytes times their picoseconds in the measuring window. Those
+    /// are not known if packets are stuck in it, and the window lasts to the last delivery.
+    pub fn totals(&self, stopped_at: Option<Time>, network: &Network) -> Vec<(Lane, u32, Option<f64>)> {
+        let (mut last, to) = (self.clone(), network.recording.window.so_far(stopped_at).to());
+        last.catch_up(stopped_at.unwrap_or(Time::MAX), network);
         let total = |(lane, &(mut gauge)): (Lane, &Gauge)| {
-            gauge.set(0, end, network);
-            (lane, gauge.peak, (length > Time::ZERO).then(|| gauge.area / length.0 as f64))
+            let is_known = to.is_some() || gauge.bytes == 0;
+            gauge.set(0, to.unwrap_or(gauge.since), network);
+            (lane, gauge.peak, is_known.then_some(gauge.area))
         };
         last.gauges.iter().filter(|(_, gauge)| gauge.peak > 0).map(total).collect()
     }

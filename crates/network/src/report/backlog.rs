@@ -1,41 +1,35 @@
-//! Whether traffic that does not wait for the network has built up a backlog, wherever that sits and whenever it began to.
+//! How far traffic that does not wait for the network has fallen behind, from its beginning on.
 //!
-//! The queues of a load that is carried empty again and again. Those of an overload never do, however unevenly they grow.
-//! So the backlog must stand throughout the last quarter, and always take longer to clear than it did in the first eighth. Its bytes
-//! tell a queue from one large message, and the time that it takes to clear shows one port among many.
-//! `journal/bugs/a-backlog-that-grew-unevenly-had-no-warning.md` says how often that is wrong.
+//! The count is the same in any measuring window. It gives the [readings](Reading) that the test of overload judges.
 
 use std::ops::Range;
 
-use warpsim_model::{Bytes, Keyed, Max, Sum, Time, statistics};
+use warpsim_model::{Keyed, Max, Sum, Time, statistics};
 
-use super::trend::{FEWEST, LEAST_GROWTH, STEEPEST, STRAGGLERS};
+use super::overload::Reading;
 
 /// Each doubling of the traffic's age has two to the power of this many intervals, so its length need not be known.
 const PRECISION: u32 = 5;
-/// A period is cut into so many slices, of which some are early and some late.
+/// A period is cut into so many slices. It is read in its first eighth, its middle quarter and its last quarter.
 const SLICES: u64 = 16;
-const EARLY: Range<u64> = 0..2;
-const LATE: Range<u64> = 12..SLICES;
-/// A late backlog must always take so many times as long to clear as an early one, and hold so many of the largest message.
-const LEAST_RATIO: f64 = 1.5;
-/// A link that is not overloaded may fall behind by so many standard deviations of a random walk.
-const WALKS: f64 = 1.5;
+const STAGES: [Range<u64>; 3] = [0..2, 6..10, 12..SLICES];
+/// A few messages that come long after the rest would stretch the period, so up to this share is left out.
+const STRAGGLERS: f64 = 0.1;
 
 statistics! {
     /// The keys are the starts of intervals, and count from the traffic's beginning. Messages that failed are left out.
     pub struct BacklogTally => Backlog {
         created: Keyed<Time, CreatedTally>,
-        delivered_bytes: Keyed<Time, Sum<u128>>,
+        delivered: Keyed<Time, Sum>,
     }
 }
 
 statistics! {
     pub struct CreatedTally => Created {
-        messages: Sum,
+        pub messages: Sum,
         bytes: Sum<u128>,
-        largest: Max<u64>,
-        slowest: Max<Time>,
+        pub largest: Max<u64>,
+        pub slowest: Max<Time>,
     }
 }
 
@@ -46,48 +40,25 @@ fn interval(time: Time) -> Time {
 }
 
 impl BacklogTally {
-    pub fn add(&mut self, time: Time, size: Bytes, latency: Time) {
-        let created = self.created.at(interval(time));
+    /// Adds a message, or another wait, that began at this `age` of its traffic.
+    pub fn add(&mut self, age: Time, bytes: u64, latency: Time) {
+        let created = self.created.at(interval(age));
         created.messages += 1;
-        created.bytes += size.0.into();
-        created.largest.record(size.0);
+        created.bytes += bytes.into();
+        created.largest.record(bytes);
         created.slowest.record(latency);
-        *self.delivered_bytes.at(interval(time + latency)) += size.0.into();
+        *self.delivered.at(interval(age + latency)) += 1;
     }
 }
 
-/// What a backlog may do without an overload.
-pub struct Allowance {
-    /// Of an endpoint's link.
-    pub picoseconds_a_byte: f64,
-    /// A message may take this long without any queue.
-    pub latency: Time,
-}
-
-/// Some consecutive slices.
-struct Stage {
-    messages: f64,
-    mean_size: f64,
-    /// The bytes that were under way as a slice ended.
-    bytes: Level,
-    /// The picoseconds that a slice's slowest message took.
-    clearing: Level,
-}
-
-struct Level {
-    mean: f64,
-    least: f64,
-}
-
-impl Level {
-    fn of(values: &[f64]) -> Self {
-        let mean = values.iter().sum::<f64>() / values.len() as f64;
-        Self { mean, least: values.iter().copied().fold(f64::MAX, f64::min) }
+impl Created {
+    pub fn mean_size(&self) -> f64 {
+        self.bytes as f64 / self.messages.max(1) as f64
     }
 }
 
 impl Backlog {
-    /// From the first message to the last, but for a few that come long after the rest.
+    /// From the first message to the last, but for stragglers.
     pub fn period(&self) -> Option<Range<Time>> {
         let (&first, &last) = self.created.keys().next().zip(self.created.keys().next_back())?;
         let mut left = STRAGGLERS * self.created.values().map(|it| it.messages as f64).sum::<f64>();
@@ -95,48 +66,50 @@ impl Backlog {
             left -= created.messages as f64;
             left < 0.0
         })?;
-        Some(
-            first
-                ..last.min(first.saturating_add(Time(((most - first).0 as f64 / (1.0 - STRAGGLERS)) as u64))),
-        )
+        let length = Time(((most - first).0 as f64 / (1.0 - STRAGGLERS)) as u64);
+        Some(first..last.min(first.saturating_add(length)))
     }
 
-    /// The picoseconds that it took to clear early in a `period` and late in it, if it grew as under an overload.
-    pub fn growth(&self, period: Range<Time>, allowance: &Allowance) -> Option<[f64; 2]> {
-        let [all, early, late] = [0..SLICES, EARLY, LATE].map(|slices| self.stage(&period, slices));
-        let (all, early, late) = (all.filter(|all| all.messages >= FEWEST)?, early?, late?);
-        let largest = self.created.range(..period.end).map(|(_, it)| it.largest).max()? as f64;
-        let stands = late.bytes.least > LEAST_RATIO * largest;
-
-        // Larger messages take longer without any queue.
-        let usual = early.clearing.mean * (late.mean_size / early.mean_size).max(1.0);
-        let (usual, length) = (usual.max(allowance.latency.0 as f64), (period.end - period.start).0 as f64);
-        let chance = WALKS * (length * all.mean_size * allowance.picoseconds_a_byte).sqrt();
-        // What rises much faster than time passes is a burst.
-        let rises = chance.max(LEAST_GROWTH * length)..STEEPEST / 2.0 * length;
-        (stands && late.clearing.least > LEAST_RATIO * usual && rises.contains(&(late.clearing.mean - usual)))
-            .then_some([early.clearing.mean, late.clearing.mean])
-    }
-
-    /// It is `None` if over half of the `slices` have no messages.
-    fn stage(&self, period: &Range<Time>, slices: Range<u64>) -> Option<Stage> {
-        let edge = |slice: u64| interval(period.start + Time((period.end - period.start).0 / SLICES * slice));
-        let created = |times: Range<Time>| self.created.range(times).map(|(_, created)| created);
-        let bytes = |times| created(times).map(|it| it.bytes).sum::<u128>();
-        let under_way = |time: Time| {
-            (bytes(Time::ZERO..time) - self.delivered_bytes.range(..time).map(|(_, it)| it).sum::<u128>())
-                as f64
-        };
-        let slowest =
-            |slice| Some(created(edge(slice)..edge(slice + 1)).map(|it| it.slowest).max()?.0 as f64);
-        let (clearing, times) =
-            (Vec::from_iter(slices.clone().filter_map(slowest)), edge(slices.start)..edge(slices.end));
-        let messages = created(times.clone()).map(|it| it.messages as f64).sum();
-        (2 * clearing.len() >= slices.clone().count()).then(|| Stage {
-            messages,
-            mean_size: bytes(times) as f64 / messages,
-            bytes: Level::of(&Vec::from_iter(slices.map(|slice| under_way(edge(slice + 1))))),
-            clearing: Level::of(&clearing),
+    /// The messages that were created at these `ages`, taken together.
+    pub fn created(&self, ages: &Range<Time>) -> Created {
+        let intervals = self.created.range(interval(ages.start)..interval(ages.end));
+        intervals.fold(Created::default(), |sum, (_, it)| Created {
+            messages: sum.messages + it.messages,
+            bytes: sum.bytes + it.bytes,
+            largest: sum.largest.max(it.largest),
+            slowest: sum.slowest.max(it.slowest),
         })
     }
+
+    /// The messages that had been created by this `age`, and had not arrived.
+    pub fn under_way(&self, age: Time) -> f64 {
+        let delivered: u64 = self.delivered.range(..interval(age)).map(|(_, count)| count).sum();
+        (self.created(&(Time::ZERO..age)).messages - delivered) as f64
+    }
+}
+
+/// The ages of a `period`'s first stage and of its last.
+pub fn ends(period: &Range<Time>) -> [Range<Time>; 2] {
+    let [first, _, last] = STAGES;
+    [first, last].map(|slices| ages(period, slices))
+}
+
+fn ages(period: &Range<Time>, slices: Range<u64>) -> Range<Time> {
+    let edge = |slice: u64| period.start + Time((period.end - period.start).0 / SLICES * slice);
+    edge(slices.start)..edge(slices.end)
+}
+
+/// Reads the `wait` of each slice that has one. The queues of a load that is carried empty again and again, so the last reading
+/// is the least of its stage. The others are means. It is `None` if over half of a stage has no wait.
+pub fn read(period: &Range<Time>, wait: impl Fn(Range<Time>) -> Option<f64>) -> Option<[Reading; 3]> {
+    let slice = (period.end - period.start).0 as f64 / SLICES as f64;
+    let [early, middle, late] = STAGES.map(|slices| {
+        let waits = Vec::from_iter(slices.clone().filter_map(|nth| wait(ages(period, nth..nth + 1))));
+        let (age, wait) = match slices.end {
+            SLICES => (slices.start as f64 + 1.0, waits.iter().copied().fold(f64::MAX, f64::min)),
+            _ => ((slices.start + slices.end) as f64 / 2.0, waits.iter().sum::<f64>() / waits.len() as f64),
+        };
+        (2 * waits.len() >= slices.count()).then_some(Reading { age: age * slice, wait })
+    });
+    Some([early?, middle?, late?])
 }

@@ -4,10 +4,10 @@ use warpsim_model::{Cell, LpId, Output, Time};
 
 use super::bottleneck::LinkName;
 use super::deadlock::Buffer;
+use super::means;
 use super::records::{node, record_buffers};
 use super::tables::{ENDPOINTS, LINKS, finish_connections};
 use super::totals::Tally;
-use super::utilisation;
 use crate::Network;
 use crate::endpoint::HostInterface;
 use crate::ethernet::device::Device;
@@ -50,7 +50,7 @@ fn finish_switch(lp: LpId, switch: &Switch, end: Time, network: &Network, output
         let in_slice = placement.slice(lp).map(|slice| slice.origin(port, &**topology));
         in_slice.map_or((switch.id, port), |origin| (origin.router, origin.port))
     };
-    record_buffers((origin, side), switch.occupancy.as_deref(), end, network, output);
+    record_buffers((origin, side), switch.occupancy.as_deref(), network, output);
     for (place, port, counters) in switch.ports() {
         let (router, number) = origin(place);
         if placement.output(router, number, &**topology).0 != lp {
@@ -64,7 +64,7 @@ fn finish_switch(lp: LpId, switch: &Switch, end: Time, network: &Network, output
             Cell(link.tier as u64),
             to,
             bytes_sent(port, output.stopped_at(), network).into(),
-            utilisation::cell(link.bandwidth, measured, network, output),
+            means::utilisation(link.bandwidth, measured, network, output),
             counters.pauses.into(),
             port.peak_queue.into(),
             counters.marked.into(),
@@ -113,7 +113,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         endpoint.host.bytes_received.into(),
         sender.retransmitted.into(),
         sender.ports.iter().map(|port| bytes_sent(port, output.stopped_at(), network)).sum::<u64>().into(),
-        utilisation::cell(sender.bandwidth(network), measured, network, output),
+        means::utilisation(sender.bandwidth(network), measured, network, output),
         sender.counters.iter().map(|counters| counters.pauses).sum::<u64>().into(),
         mean_latency.into(),
         worst_latency.into(),

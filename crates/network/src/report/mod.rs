@@ -9,8 +9,9 @@ mod deadlock;
 pub mod ethernet;
 pub mod expectations;
 mod late_faults;
-mod link_load;
-mod quarters;
+mod losses;
+mod means;
+pub mod overload;
 mod records;
 mod retransmissions;
 mod saturation;
@@ -21,8 +22,6 @@ pub mod summary;
 pub mod tables;
 pub mod totals;
 mod traced;
-mod trend;
-mod utilisation;
 mod warnings;
 mod window;
 mod window_stalls;
@@ -32,10 +31,9 @@ pub(crate) use warpsim_net_base::{latency_figures, rounding};
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
 pub use self::deadlock::Buffer;
-use self::quarters::Quarters;
 pub use self::stall::{SenderStalls, WindowStall};
 pub use self::traced::{SentFlit, SentPiece, Transmission};
-use self::window::Window;
+use self::window::{Choice, Window};
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::link_layer::link::LinkKind;
@@ -51,12 +49,7 @@ const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 /// What the scenario wants measured.
 pub struct Recording {
     pub window: Window,
-    /// Whether the window is left to the run.
-    seeks_steady_state: bool,
-    /// Whether the scenario says what to measure.
-    is_given: bool,
-    /// For each traffic entry.
-    quarters: Vec<Quarters>,
+    choice: Choice,
     /// When each first does anything, unless it follows another.
     beginnings: Vec<Option<Time>>,
     /// The words of the tables' `name` column, if any entry has a name.
@@ -79,19 +72,17 @@ impl Recording {
 
     pub fn new(given: &scenario::Output) -> Result<Self, Invalid> {
         let keys = Keys("output");
-        let (window, seeks_steady_state) = match given.measure {
-            None => (Window::WHOLE_RUN, false),
-            Some(Measure::Between(times)) => (Window::new(times)?, false),
-            Some(Measure::Named(NamedWindow::Steady)) => (Window::WHOLE_RUN, true),
+        let (window, choice) = match given.measure {
+            None => (Window::WHOLE_RUN, Choice::Whole),
+            Some(Measure::Between(times)) => (Window::new(times)?, Choice::Given),
+            Some(Measure::Named(NamedWindow::Steady)) => (Window::WHOLE_RUN, Choice::Steady),
         };
         let sample_every = keys.period("sample_every", given.sample_every.or(Some(DEFAULT_SAMPLE)))?;
         let [messages, events] =
             [Record::Messages, Record::Events].map(|record| given.records.contains(&record));
         Ok(Self {
             window,
-            seeks_steady_state,
-            is_given: given.measure.is_some(),
-            quarters: Vec::new(),
+            choice,
             beginnings: Vec::new(),
             names: None,
             sample_every,
@@ -101,37 +92,36 @@ impl Recording {
         })
     }
 
-    /// The first time that falls in another quarter of a traffic entry than in `other`, or [`Time::MAX`].
-    pub fn first_difference_in_quarters(&self, other: &Self, entry: usize) -> Time {
-        let [own, other] =
-            [self, other].map(|recording| recording.quarters.get(entry).copied().unwrap_or_default());
-        let edges = own.edges.into_iter().chain(other.edges);
-        edges.filter(|&time| own.containing(time) != other.containing(time)).min().unwrap_or(Time::MAX)
-    }
-
     fn since_beginning(&self, entry: EntryId, time: Time) -> Time {
         time.saturating_sub(self.beginnings[entry.index()].unwrap_or_default())
     }
 
-    /// Works out what depends on the traffic, once that is built.
-    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>], scopes: &[Scope], names: &[Option<String>]) {
+    /// Works out what depends on the traffic, once that is built, and on the times of the `changes` to links.
+    pub fn fit_to(
+        &mut self,
+        traffic: &[Box<dyn AnyPattern>],
+        scopes: &[Scope],
+        names: &[Option<String>],
+        changes: &[Time],
+    ) {
         // A column's words must last as long as the program, which builds few models.
         let word = |name: &Option<String>| &*name.clone().unwrap_or_default().leak();
         self.names =
             names.iter().any(Option::is_some).then(|| &*Vec::from_iter(names.iter().map(word)).leak());
-        self.seeks_steady_state |= !self.is_given && Window::has_only_steady_streams(traffic);
-        if self.seeks_steady_state {
-            self.window = Window::steady(traffic);
-        }
         let beginnings = traffic.iter().zip(scopes).map(|(pattern, scope)| {
             scope.after.is_none().then(|| scope.start.saturating_add(pattern.lead_time()))
         });
         self.beginnings = beginnings.collect();
-        if (!self.is_given || self.seeks_steady_state) && self.window.to().is_none() {
-            self.window = Window::open(self.beginnings.iter().flatten().copied().min().unwrap_or_default());
-        }
-        self.quarters =
-            traffic.iter().map(|pattern| Quarters::new(pattern.offered_load(), self.window)).collect();
+        let start = self.beginnings.iter().flatten().copied().min().unwrap_or_default();
+        let steady = Window::steady(traffic);
+        (self.window, self.choice) = match self.choice {
+            Choice::Given => return,
+            Choice::Steady if steady.to().is_some() => (steady, Choice::Steady),
+            Choice::Whole if Window::has_only_steady_streams(traffic) => {
+                steady.widened(start, changes, traffic)
+            }
+            choice => (Window::open(start), choice),
+        };
     }
 }
 

@@ -118,13 +118,13 @@ pub fn record_sample<S>(sample: Sample, network: &Network, output: &mut Output<S
 pub fn record_buffers<S>(
     (origin, side): (impl Fn(PortId) -> (RouterId, PortId), Side),
     occupancy: Option<&Occupancy>,
-    end: Time,
     network: &Network,
     output: &mut Output<S>,
 ) {
     let Some(occupancy) = occupancy.filter(|_| network.recording.buffers) else { return };
     let table = TableId(table_of_probes(network).0 + usize::from(!network.probes.is_empty()));
-    for ((port, channel), peak, mean) in occupancy.totals(end, network) {
+    for ((port, channel), peak, area) in occupancy.totals(output.stopped_at(), network) {
+        let mean = area.and_then(|area| super::means::of_area(area, network, output));
         let (router, port) = origin(port);
         let lp = network.placement.router_lp(router);
         let Some(far) = network.placement.far_end(lp, port, &*network.topology) else { continue };

@@ -1,216 +1,224 @@
-//! Finding out whether a stream offers more than the network carries: the warning `saturated`.
+//! Putting a run's traffic to the [test of overload](super::overload): the warning `saturated`, and `not_steady` if it is undecided.
 //!
-//! If much of the network is overloaded, more of the stream's messages are created than delivered in each
-//! [quarter](super::quarters). If only one link is, too few messages wait to show in that count. But that link is never
-//! idle, and the slowest messages get slower from quarter to quarter.
-//!
-//! Queues grow even under a load that a link can just carry, as a random walk does: with the square root of the time
-//! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness). So is
-//! growth while a stream's first messages are still on the wires.
+//! An overload of much of the network shows in a stream's backlog. One of a single link or flow is too small a part of that, and
+//! shows in the slowest messages. A timed list and a service have no steady rate, so only their slowest are judged.
 
-use warpsim_model::Time;
+use std::ops::Range;
 
-use super::bottleneck::LinkName;
-use super::link_load::{LinkAtLimit, has_job};
-use super::quarters::{FEWEST_MESSAGES, Quarter};
-use super::totals::{Messages, Totals};
-use super::trend::LEAST_GROWTH;
+use warpsim_model::{Bandwidth, Time};
+
+use super::backlog::{self, Backlog};
+use super::overload::{Chance, Reading, Verdict, judge};
+use super::totals::Totals;
 use crate::Network;
 use crate::ids::EntryId;
+use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::report::rounding::roughly;
 use crate::traffic::OfferedLoad;
 
-/// Each source's messages pass a few queues, which together may gain so many times what one random walk does.
-const WALKS_OF_A_SOURCE: f64 = 2.0;
-/// The unluckiest of a network's queues may gain so many standard deviations of a random walk.
-const DEVIATIONS_OF_A_LINK: f64 = 3.0;
-/// Behind a job's bursts a message may take any time up to some limit. The slowest of n may fall short of it by so many nths.
-const GAPS_BELOW_A_LIMIT: f64 = 8.0;
+/// An overload of less than this share is not reported, and nor is anything else that takes up less of the measuring window.
+pub const TOLERANCE: f64 = 0.01;
+/// Growth is reported only if the wait has become so many times as long.
+const LEAST_RATIO: f64 = 1.5;
+/// Fewer messages show no trend.
+const FEWEST_MESSAGES: u64 = 100;
+/// A list is a burst, which is meant to come all at once, if its waits are so many times its length, and that is no more than so
+/// many crossings of the network.
+const BURST: (f64, f64) = (10.0, 32.0);
 
-/// Messages have queued if they take so many times as long as they would [`alone`].
-const QUEUED: f64 = 2.0;
-/// The number of messages on the wires, and their mean latency, may swell by so many standard deviations.
-const DEVIATIONS_OF_A_SWELL: f64 = 4.0;
-/// With up to so many messages from each source, latency can rise without an overload, and need not with one.
-const TOO_FEW_FOR_A_TREND: f64 = 100.0;
-
-/// A stream whose queues grew throughout the measuring window.
-pub struct Saturation {
-    entry: EntryId,
-    sign: Sign,
-    /// The most heavily loaded of the links that were never idle.
-    full_link: Option<LinkName>,
+/// Traffic whose waits grew.
+pub struct Growth {
+    pub entry: EntryId,
+    pub verdict: Verdict,
+    /// What showed it, as part of a sentence.
+    pub sign: String,
 }
 
-enum Sign {
-    /// Only this share of its messages was carried.
-    Shortfall(f64),
-    /// The latency of its slowest messages in the first and the last quarter, in picoseconds.
-    SlowerTail([f64; 2]),
-}
-
-impl Saturation {
-    /// The first stream that is saturated, if any is.
+impl Growth {
+    /// The clearest of the run. Among equals it is that of the first entry.
     pub fn find(totals: &Totals, network: &Network) -> Option<Self> {
-        totals.entries.iter().find_map(|(&entry, messages)| Self::of(entry, messages, totals, network))
+        let changes = Changes::new(totals, network);
+        let all = totals.backlogs.iter().flat_map(|(&(entry, _), backlog)| {
+            let load = network.traffic[entry.index()].offered_load();
+            let traffic = Traffic { entry, load, backlog, totals, network };
+            [traffic.mean_growth(&changes), traffic.slowest_growth(&changes)]
+        });
+        all.flatten().filter(|it| it.verdict > Verdict::Carried).rev().max_by_key(|it| it.verdict)
     }
 
-    pub fn of(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> Option<Self> {
-        let load = network.traffic[entry.index()].offered_load()?;
-        let ages = ages(entry, load, network);
-        let full_link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
-        let fills_a_link = full_link.is_some() && !has_job(entry, totals, network);
-        let sign = shortfall(&messages.quarters, ages, load)
-            .or_else(|| {
-                slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link).map(Sign::SlowerTail)
-            })
-            .filter(|_| !is_filling_wires(entry, messages, totals, network))?;
-        Some(Self { entry, sign, full_link })
-    }
-
-    /// `cause` is a sentence on what held the network back, if it was not the load.
-    pub fn text(&self, cause: Option<&str>, network: &Network) -> String {
-        let Self { entry, sign, full_link } = self;
-        let sign = match sign {
-            Sign::Shortfall(carried) => {
-                format!("only {:.0}% of the load of {entry:?} was carried", 100.0 * carried)
+    /// The text of `saturated`. `cause` is a sentence on what held the network back, if it was not the load.
+    pub fn text(&self, cause: Option<&str>, totals: &Totals, network: &Network) -> String {
+        let Self { entry, sign, .. } = self;
+        let link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
+        let link = link.map_or(String::new(), |link| {
+            format!(" The worst overload is on {}, which was never idle.", link.text(network))
+        });
+        let pattern = &network.traffic[entry.index()];
+        let advice = match cause {
+            Some(cause) => cause.to_owned(),
+            None if pattern.is_timed() => {
+                "Spread the messages over a longer time to measure them.".to_owned()
             }
-            Sign::SlowerTail([first, last]) => format!(
-                "the slowest messages of {entry:?} took {} in its first quarter and {} in its last",
-                roughly(*first),
-                roughly(*last)
-            ),
+            None if pattern.requests().is_some() => {
+                format!("Lower `traffic.{}.rate` to measure them.", entry.0)
+            }
+            None => format!("Lower `traffic.{}.load` to measure them.", entry.0),
         };
-        let link = full_link
-            .map(|link| link.text(network))
-            .map_or(String::new(), |link| format!(" The worst overload is on {link}, which was never idle."));
-        let advice =
-            cause.map_or(format!("Lower `traffic.{}.load` to measure them.", entry.0), str::to_owned);
         format!(
-            "Queues grew throughout the measuring window: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
+            "Queues grew for as long as the load lasted: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
         )
     }
 }
 
-/// More of a stream's messages were created than delivered, in both halves of the window.
-pub struct Growth {
-    /// The share that was delivered after the first quarter.
-    pub carried: f64,
-    /// The messages that were not, for each source.
-    backlog: f64,
+/// When the scenario itself may raise waits to another level.
+struct Changes {
+    /// When each entry began, and for how long it went on.
+    entries: Vec<(Time, Time)>,
+    /// When links went down or came up, if any packet was lost.
+    outages: Vec<Time>,
 }
 
-impl Growth {
-    pub fn of(quarters: &[Quarter; 4], load: &OfferedLoad) -> Option<Self> {
-        let growth: f64 = quarters[1..].iter().map(Quarter::growth).sum();
-        let created: u64 = quarters[1..].iter().map(|quarter| quarter.created).sum();
-        let this = Self { carried: 1.0 - growth / created as f64, backlog: growth / f64::from(load.sources) };
-        // Less than a message for each source is the network filling up.
-        (quarters.chunks(2).all(grows) && this.backlog >= 1.0).then_some(this)
+impl Changes {
+    fn new(totals: &Totals, network: &Network) -> Self {
+        let entries = totals.entries.values().map(|messages| {
+            let start = Time::MAX - messages.since_first;
+            (start, messages.last_delivery.saturating_sub(start))
+        });
+        let outages =
+            network.outages().filter(|_| totals.series.sum.dropped > 0).flat_map(|(.., outages)| outages);
+        Self { entries: entries.collect(), outages: outages.flat_map(|it| [it.start, it.end]).collect() }
     }
 }
 
-/// Whether a stream's trends may be only those of the messages on the wires, as in an idle network: it began so shortly before
-/// the window that its first messages can be on their way, or their number varies that much by chance; and nothing shows queues.
-pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> bool {
-    let Some(load) = network.traffic[entry.index()].offered_load() else { return false };
-    let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
-    let growth = Growth::of(&messages.quarters, load);
-    let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
-    // The messages on their way are a Poisson count, and the growth is the difference of two such.
-    let sources = f64::from(load.sources);
-    let swell = DEVIATIONS_OF_A_SWELL * (2.0 * sources * messages.latency.mean() / load.gap).sqrt();
-    let is_chance = growth.as_ref().is_some_and(|growth| growth.backlog * sources <= swell);
-    let overloads_a_link = LinkAtLimit::find(entry, totals, network).is_some_and(|link| link.is_overloaded);
-    // Packets can block each other with no link overloaded. Their queues add at least the share that is not carried, of the time
-    // that passes. Half of that is asked for.
-    let margin = growth.map_or(0.0, |growth| 1.0 - growth.carried) * (edges[3] - edges[0]).0 as f64 / 2.0;
-    let chance = DEVIATIONS_OF_A_SWELL * last.standard_error(first, u32::MAX);
-    let rises = !is_short(load) && last.exceeds(first, margin.max(chance), u32::MAX);
-    // Messages that a window or a host holds back wait at their sources.
-    let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
-    (is_young || is_chance) && !overloads_a_link && !rises && !is_slow
-}
-
-/// Whether a stream is too short for the trend of its latency to tell anything.
-pub fn is_short(load: &OfferedLoad) -> bool {
-    load.length <= TOO_FEW_FOR_A_TREND * load.gap
-}
-
-/// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.
-fn alone(load: &OfferedLoad, messages: &Messages, totals: &Totals, network: &Network) -> f64 {
-    let (work, _) = network.host.sending(messages.mean_size());
-    let handshake = network.host.rendezvous.map_or(Time::ZERO, |rendezvous| rendezvous.delay);
-    let in_server = network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
-    (work + handshake + in_server).0 as f64 + totals.packet_latency.max() as f64 + load.wire_time
-}
-
-/// Whether queues grew over these quarters, taken together.
-fn grows(quarters: &[Quarter]) -> bool {
-    let created: u64 = quarters.iter().map(|quarter| quarter.created).sum();
-    created >= FEWEST_MESSAGES
-        && quarters.iter().map(Quarter::growth).sum::<f64>() >= LEAST_GROWTH * created as f64
-}
-
-/// The picoseconds for which a stream had run when its first quarter ended, and when its last did. Any network fills up at
-/// first, so growth is counted between the two.
-fn ages(entry: EntryId, load: &OfferedLoad, network: &Network) -> [f64; 2] {
-    let edges = network.recording.quarters[entry.index()].edges;
-    [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64)
-}
-
-/// The latency of a stream's slowest messages in the first and the last quarter, if they got slower beside a job and a
-/// full link. A rise that is not gradual counts only if the stream's backlog grew too.
-pub fn growth_beside_a_job(
+/// A stream, a timed list, or one kind of wait of a service.
+struct Traffic<'a> {
     entry: EntryId,
-    messages: &Messages,
-    totals: &Totals,
-    network: &Network,
-) -> Option<[f64; 2]> {
-    let load = network.traffic[entry.index()].offered_load()?;
-    totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery))?;
-    let (quarters, ages) = (&messages.quarters, ages(entry, load, network));
-    let [first, .., last] = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
-    let has_backlog = Growth::of(quarters, load).is_some() && last - first >= least_rise(ages, load);
-    let is_chance = (last - first) * (quarters[0].delivered as f64) < GAPS_BELOW_A_LIMIT * last;
-    let grows = has_backlog || slower_tail(quarters, ages, load).is_some();
-    (grows && !is_chance && first > 0.0 && has_job(entry, totals, network)).then_some([first, last])
+    load: Option<&'a OfferedLoad>,
+    backlog: &'a Backlog,
+    totals: &'a Totals,
+    network: &'a Network,
 }
 
-/// The same, if they got ever slower while a scale-up switch was in use. Its ports keep no count of how busy they were.
-pub fn growth_in_a_server(
-    entry: EntryId,
-    messages: &Messages,
-    totals: &Totals,
-    network: &Network,
-) -> Option<[f64; 2]> {
-    let (load, switch) = network.traffic[entry.index()].offered_load().zip(network.servers.scale_up)?;
-    let wire_time = load.wire_time.max(load.bit_picoseconds / switch.bandwidth.0 as f64);
-    slower_tail(
-        &messages.quarters,
-        ages(entry, load, network),
-        &OfferedLoad { wire_time, period: load.period.clone(), ..*load },
-    )
-    .filter(|_| totals.scale_up_messages + totals.forwarded_messages > 0)
+impl Traffic<'_> {
+    /// Of the time for which a stream's mean source is behind.
+    fn mean_growth(&self, changes: &Changes) -> Option<Growth> {
+        let (&Self { entry, backlog, network, .. }, load) = (self, self.load?);
+        let (period, sources) = (self.period(changes, &[])?, f64::from(load.sources));
+        let gap = load.gap / sources;
+        // A lost packet keeps one message waiting. A path may be twice the shortest.
+        let lost = self.timeout().min(self.totals.series.sum.dropped as f64 * gap);
+        let idle = 2.0 * self.crossing() + network.delay_in_hosts(load).0 as f64 + load.wire_time;
+        let readings =
+            backlog::read(&period, |slice| Some((backlog.under_way(slice.end) * gap).max(idle + lost)))?;
+        let later = period.start + Time((period.end - period.start).0 / 2)..period.end;
+        let gain = backlog.under_way(later.end) - backlog.under_way(later.start);
+        let carried = (1.0 - gain / backlog.created(&later).messages as f64).min(1.0);
+        Some(Growth {
+            entry,
+            verdict: verdict(readings, Chance::of_mean(sources, load.gap * load.burstiness)),
+            sign: format!("{:.0}% of the load of {entry:?} was carried", 100.0 * carried),
+        })
+    }
+
+    /// Of the latency of its slowest messages.
+    fn slowest_growth(&self, changes: &Changes) -> Option<Growth> {
+        let &Self { entry, load, backlog, network, .. } = self;
+        let period = self.period(changes, &changes.outages)?;
+        let (all, length) = (backlog.created(&period), (period.end - period.start).0 as f64);
+        let on_a_link = |bytes: f64| bytes * BIT_PICOSECONDS_PER_BYTE as f64 / self.bandwidth().0 as f64;
+        // A later message may go further than the first, be larger, or be lost.
+        let idle = self.crossing().max(on_a_link(all.largest as f64)).max(self.timeout());
+        let slowest = |slice| Some(backlog.created(&slice).slowest.0 as f64).filter(|&wait| wait > 0.0);
+        let mut readings = backlog::read(&period, slowest)?;
+        let [first, .., last] = readings.map(|it| it.wait);
+        let [early, late] = backlog::ends(&period).map(|ages| backlog.created(&ages).mean_size());
+        readings[0].wait = idle.max(first * (late / early).max(1.0));
+
+        let requests = network.traffic[entry.index()].requests();
+        let step = requests.map_or(on_a_link(all.mean_size()), |count| length / count as f64);
+        // Unless a link is full, the queues may be at the sources, whose steps are longer.
+        let is_full =
+            self.totals.bottleneck.full_link(network.recording.window.length(self.totals.last_delivery));
+        let (queues, longest_step) = match load {
+            Some(load) => {
+                (load.sources.into(), load.burstiness * is_full.map_or(load.gap.max(step), |_| step))
+            }
+            None => (1.0, step.max(on_a_link(all.largest as f64))),
+        };
+        let chance = Chance {
+            reach: Chance::of_longest(queues, longest_step).reach,
+            ..Chance::of_longest(queues, step)
+        };
+        let is_burst = load.is_none() && last > BURST.0 * length && length < BURST.1 * self.crossing();
+        let what = if requests.is_some() { "requests" } else { "messages" };
+        (!is_burst).then(|| Growth {
+            entry,
+            verdict: verdict(readings, chance),
+            sign: format!(
+                "the slowest {what} of {entry:?} took {} at first and {} or more in the end",
+                roughly(first),
+                roughly(last)
+            ),
+        })
+    }
+
+    /// The ages that are judged: the longest time that reaches into the measuring window, in which the traffic offered its full
+    /// load, no other began, and none of the `outages` began or ended.
+    fn period(&self, changes: &Changes, outages: &[Time]) -> Option<Range<Time>> {
+        let recording = &self.network.recording;
+        let age = |time| recording.since_beginning(self.entry, time);
+        let whole = self.backlog.period()?;
+        let end = age(recording.window.end().min(self.load.map_or(Time::MAX, |load| load.period.end)));
+        let whole = whole.start..end.clamp(whole.start, whole.end);
+        let least = TOLERANCE * (whole.end - whole.start).0 as f64;
+        let starts =
+            changes.entries.iter().filter(|(_, length)| length.0 as f64 >= least).map(|(start, _)| start);
+        let mut cuts =
+            Vec::from_iter(starts.chain(outages).map(|&time| age(time)).filter(|age| whole.contains(age)));
+        cuts.extend([whole.start, whole.end]);
+        cuts.sort_unstable();
+        let parts = cuts
+            .windows(2)
+            .map(|ends| ends[0]..ends[1])
+            .filter(|part| part.end > age(recording.window.from()));
+        parts
+            .max_by_key(|part| part.end - part.start)
+            .filter(|part| self.backlog.created(part).messages >= FEWEST_MESSAGES)
+    }
+
+    /// The picoseconds that the longest path takes while it is empty.
+    fn crossing(&self) -> f64 {
+        let in_server = self.network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
+        (self.network.round_trip().0 / 2 + in_server.0) as f64
+    }
+
+    /// Those for which a packet waits that a fault or a lossy link has lost, if any has.
+    fn timeout(&self) -> f64 {
+        let has_lost = self.totals.series.sum.dropped > 0 && self.network.may_have_lost_packets(Time::MAX);
+        if has_lost { self.network.timeout().0 as f64 } else { 0.0 }
+    }
+
+    /// Of the port at which a queue is most likely to be.
+    fn bandwidth(&self) -> Bandwidth {
+        let Self { totals, network, .. } = self;
+        let in_server =
+            network.servers.scale_up.filter(|_| totals.scale_up_messages + totals.forwarded_messages > 0);
+        let busiest = totals.bottleneck.busiest.map_or(network.injection_bandwidth, |link| link.bandwidth);
+        in_server.map_or(busiest, |switch| switch.bandwidth.min(busiest))
+    }
 }
 
-fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
-    let Growth { carried, backlog } = Growth::of(quarters, load).filter(|_| quarters.chunks(1).all(grows))?;
-    let [before, after] = ages.map(|age| (age / load.gap).sqrt());
-    (backlog >= WALKS_OF_A_SOURCE * (after - before)).then_some(Sign::Shortfall(carried))
-}
-
-/// The picoseconds by which the slowest messages must get slower, for that to be more than chance.
-fn least_rise(ages: [f64; 2], load: &OfferedLoad) -> f64 {
-    let span = ages[1] - ages[0];
-    let chance = DEVIATIONS_OF_A_LINK * (span * load.wire_time * load.burstiness).sqrt();
-    chance.max(LEAST_GROWTH * span)
-}
-
-fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<[f64; 2]> {
-    let slowest = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
-    let rise = least_rise(ages, load);
-    // A single step up is a burst or a fault. An overload adds its part in every quarter.
-    let is_gradual = slowest[0] > 0.0 && slowest.windows(2).all(|pair| pair[1] - pair[0] >= rise / 6.0);
-    (is_gradual && slowest[3] - slowest[0] >= rise).then_some([slowest[0], slowest[3]])
+fn verdict(readings @ [first, .., last]: [Reading; 3], chance: Chance) -> Verdict {
+    let verdict = if last.wait > LEAST_RATIO * first.wait {
+        judge(&readings, chance, TOLERANCE)
+    } else {
+        Verdict::Carried
+    };
+    if std::env::var_os("VERDICTS").is_some() {
+        eprintln!(
+            "{readings:.0?} {chance:.0?} walked {:.0} {verdict:?}",
+            (last.wait - first.wait) / (last.age.sqrt() - first.age.sqrt())
+        );
+    }
+    verdict
 }

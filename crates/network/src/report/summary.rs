@@ -6,10 +6,9 @@ use warpsim_model::{Bytes, Invalid, Output, Statistics, Summary, Time};
 use super::expectations::{ExpectKeys, Expectation, Missing, describe_verdict, judge_all};
 use super::series::Sample;
 use super::totals::{Messages, Tally, Totals};
-use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
-use super::window::Window;
-use super::{arrival, tables};
+use super::window::{Choice, Window};
+use super::{arrival, means, tables};
 use crate::Network;
 use crate::design::inventory::{Inventory, describe_cost};
 use crate::ids::EntryId;
@@ -20,7 +19,7 @@ use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     output.statistics.audit.check(network);
-    publish_as_shares(&tables::tables(network), network, output);
+    means::publish(&tables::tables(network), network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);
     tables::record_outages(end, network, output);
@@ -79,15 +78,19 @@ impl<'a> Findings<'a> {
         totals.entries.values().for_each(|entry| messages.add(entry));
         let window = network.recording.window.so_far(stopped_at);
         let cycle = Vec::from_iter(totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)));
+        let patterns =
+            Vec::from_iter((0..).map(EntryId).zip(&network.traffic).map(
+                |(entry, pattern)| match stopped_at {
+                    Some(_) => None,
+                    None => pattern.conclude(totals.patterns.get(&entry).unwrap_or(&Default::default())),
+                },
+            ));
+        let hangs = totals.waiting_endpoints > 0 || patterns.iter().flatten().any(|pattern| pattern.is_stuck);
         let ending = match stopped_at {
             Some(_) => Ending::Partial,
-            None if cycle.is_empty() => Ending::Drained,
+            None if cycle.is_empty() => Ending::Drained { hangs },
             None => Ending::Deadlocked,
         };
-        let patterns = (0..).map(EntryId).zip(&network.traffic).map(|(entry, pattern)| match ending {
-            Ending::Partial => None,
-            _ => pattern.conclude(totals.patterns.get(&entry).unwrap_or(&Default::default())),
-        });
         Self {
             accepted_load: arrival::load(
                 totals.accepted(),
@@ -95,7 +98,7 @@ impl<'a> Findings<'a> {
                 window.length(totals.last_delivery),
             ),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
-            patterns: patterns.collect(),
+            patterns,
             edges: [window.from(), window.to().unwrap_or(totals.last_delivery)]
                 .map(|edge| edge.min(stopped_at.unwrap_or(Time::MAX))),
             cycle,
@@ -109,18 +112,12 @@ impl<'a> Findings<'a> {
 
     /// How the run ended. Of several failures it names the one that causes the others.
     fn outcome(&self) -> &'static str {
-        if matches!(self.ending, Ending::Partial) {
-            "partial"
-        } else if !self.cycle.is_empty() {
-            "deadlocked"
-        } else if self.totals.waiting_endpoints > 0
-            || self.patterns.iter().flatten().any(|pattern| pattern.is_stuck)
-        {
-            "unfinished"
-        } else if self.messages.delivered < self.messages.sent {
-            "lossy"
-        } else {
-            "completed"
+        match self.ending {
+            Ending::Partial => "partial",
+            Ending::Deadlocked => "deadlocked",
+            Ending::Drained { hangs: true } => "unfinished",
+            Ending::Drained { .. } if self.messages.delivered < self.messages.sent => "lossy",
+            Ending::Drained { .. } => "completed",
         }
     }
 
@@ -265,14 +262,17 @@ impl<'a> Findings<'a> {
                 if totals.entries.len() > 1 { format!(" ({})", network.label(*id)) } else { String::new() };
             lines.push(format!("response time    {}{whose}", spread(&entry.response_time)));
         }
-        if network.recording.seeks_steady_state {
-            lines.push(match window.to() {
-                Some(_) => format!("measured         from {} to {}", self.edges[0], self.edges[1]),
-                None => {
-                    "measured         the whole run, since it has no stream with a steady load".to_owned()
-                }
-            });
-        }
+        let [from, to] = self.edges;
+        lines.extend(match network.recording.choice {
+            Choice::Steady if window.to().is_none() => {
+                Some("measured         the whole run, since it has no stream with a steady load".to_owned())
+            }
+            Choice::Steady => Some(format!("measured         from {from} to {to}")),
+            Choice::Widened => {
+                Some(format!("measured         from {from} to {to}, to take in every change to a link"))
+            }
+            Choice::Given | Choice::Whole => None,
+        });
         lines.extend(patterns.iter().flatten().map(|pattern| pattern.summary.text.clone()));
         if !cycle.is_empty() {
             lines.push(

@@ -158,11 +158,10 @@ fn count_credits(port: &Port, output: &mut Output<Tally>) {
     }
 }
 
-pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Tally>) {
+pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
     record_buffers(
         (|port| (router.id, port), Side::Input),
         router.ports.occupancy.as_deref(),
-        end,
         network,
         output,
     );
@@ -179,7 +178,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
             Cell(port.tier(network) as u64),
             to,
             bytes_sent(port, output.stopped_at(), network).into(),
-            super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
+            super::means::utilisation(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
             port.true_peak_queue(counters).into(),
         ];
@@ -221,7 +220,7 @@ fn record_endpoint<'a>(
         host.bytes_received.into(),
         counts.retransmitted.into(),
         wire_bytes.into(),
-        super::utilisation::cell(bandwidth, measured, network, output),
+        super::means::utilisation(bandwidth, measured, network, output),
         stalls.into(),
         mean_latency.into(),
         worst_latency.into(),

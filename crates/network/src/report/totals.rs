@@ -9,9 +9,7 @@ use super::backlog::BacklogTally;
 use super::bottleneck::BottleneckTally;
 use super::credits::AuditTally;
 use super::deadlock::WaitTally;
-use super::quarters::QuarterTally;
 use super::series::{self, SampleTally};
-use super::trend::TrendTally;
 use super::window_stalls::StallTally;
 use super::{Deliveries, Delivery, Observation, records};
 use crate::Network;
@@ -64,10 +62,8 @@ statistics! {
         pub(super) packet_latency: Distribution,
         pub(super) entries: Keyed<EntryId, MessageTally>,
         pub(super) patterns: Keyed<EntryId, traffic::Tally>,
-        /// Of the messages of each timed list, and of each kind of wait that a pattern measures for itself.
-        pub(super) trends: Keyed<(EntryId, Option<u8>), TrendTally>,
-        /// Of each stream and each timed list.
-        pub(super) backlogs: Keyed<EntryId, BacklogTally>,
+        /// Of the messages of each stream and each timed list, and of each kind of wait that a service measures for itself.
+        pub(super) backlogs: Keyed<(EntryId, Option<u8>), BacklogTally>,
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
         pub(super) window_stalls: StallTally,
@@ -88,12 +84,8 @@ statistics! {
         pub latency: Distribution,
         /// The payload of those that `latency` counts.
         pub measured_bytes: Sum,
-        /// For a job: the bytes, with headers, of the messages that were under way at any time in the measuring window.
-        pub bytes_under_way: Sum,
         /// For RPCs: of the requests that were created in the measuring window.
         pub response_time: Distribution,
-        /// For a stream: its messages in each quarter of the window.
-        pub quarters: [QuarterTally; 4],
     }
 }
 
@@ -103,7 +95,7 @@ impl Messages {
         Bytes(self.measured_bytes / self.latency.count().max(1))
     }
 
-    /// Adds the messages of another entry. What only makes sense for one entry, such as its quarters, is left out.
+    /// Adds the messages of another entry. What only makes sense for one entry is left out.
     pub fn add(&mut self, other: &Self) {
         self.sent += other.sent;
         self.delivered += other.delivered;
@@ -243,35 +235,15 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             messages.delivered += 1;
             messages.last_delivery.record(message.delivered);
             messages.since_first.record(Time::MAX - message.created);
-            let (quarters, latency) =
-                (&recording.quarters[message.entry.index()], message.delivered - message.created);
-            if let Some(quarter) = quarters.containing(message.delivered) {
-                messages.quarters[quarter].add_delivered(latency);
-            }
+            let latency = message.delivered - message.created;
             if recording.window.contains(message.created) {
                 messages.latency.record(latency.0);
                 messages.measured_bytes += message.size.0;
-                if let Some(quarter) = quarters.containing(message.created) {
-                    messages.quarters[quarter].add_created(latency);
-                }
             }
-            if quarters.period().is_empty()
-                && message.created < recording.window.end()
-                && message.delivered >= recording.window.from()
-            {
-                let headers = network.transport.packets(message.size) * u64::from(network.transport.header);
-                messages.bytes_under_way += message.size.0 + headers;
-            }
-            // An overload's queues grow from the traffic's beginning, wherever the window does begin.
-            let (pattern, time) = (
-                &network.traffic[message.entry.index()],
-                recording.since_beginning(message.entry, message.created),
-            );
-            if pattern.is_timed() && message.created < recording.window.end() {
-                totals.trends.at((message.entry, None)).add(time, message.size.0, latency);
-            }
+            let pattern = &network.traffic[message.entry.index()];
             if pattern.is_timed() || pattern.offered_load().is_some() {
-                totals.backlogs.at(message.entry).add(time, message.size, latency);
+                let age = recording.since_beginning(message.entry, message.created);
+                totals.backlogs.at((message.entry, None)).add(age, message.size.0, latency);
             }
             if recording.messages && network.nic.is_none() {
                 records::record_message(&message, Time::MAX, network, output);
@@ -292,9 +264,9 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             if recording.window.contains(since) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
-            if since < recording.window.end() {
-                let time = recording.since_beginning(entry, since);
-                totals.trends.at((entry, Some(distribution))).add(time, 1, until - since);
+            if network.traffic[entry.index()].requests().is_some() {
+                let age = recording.since_beginning(entry, since);
+                totals.backlogs.at((entry, Some(distribution))).add(age, 1, until - since);
             }
         }
         Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,

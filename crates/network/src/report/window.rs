@@ -12,6 +12,20 @@ use crate::traffic::{AnyPattern, OfferedLoad};
 const MINOR_SHARE: f64 = 0.1;
 /// A stream is measured whole by default unless each source sends more than so many messages.
 const LEAST_MESSAGES: f64 = 100.0;
+/// A stream has ended by its mean length, and so many times the spread of that: the time from its first decile to its mean.
+const SPREADS: f64 = 4.0;
+
+/// How a run came by its window.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Choice {
+    /// The scenario gives its edges.
+    Given,
+    Steady,
+    /// The default for streams, where the steady window would leave out a change to a link.
+    Widened,
+    /// The default for all other traffic.
+    Whole,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Window {
@@ -62,6 +76,26 @@ impl Window {
             |load: &OfferedLoad| load.period.start <= window.from() && window.end() <= load.period.end;
         let is_steady = |load: &OfferedLoad| lasts(load) && load.length > LEAST_MESSAGES * load.gap;
         !traffic.is_empty() && traffic.iter().all(|pattern| pattern.offered_load().is_some_and(is_steady))
+    }
+
+    /// This steady window, made to hold all `changes` from the `start` of the streams to their last message. It opens halfway to
+    /// the first, since that delays messages which were created before it too.
+    pub fn widened(self, start: Time, changes: &[Time], traffic: &[Box<dyn AnyPattern>]) -> (Self, Choice) {
+        let ends = traffic.iter().filter_map(|pattern| pattern.offered_load()).map(
+            |OfferedLoad { period, length, .. }| {
+                let spread = length - (period.end - period.start).0 as f64;
+                period.start.saturating_add(Time((length + SPREADS * spread.max(0.0)) as u64))
+            },
+        );
+        let end = ends.max().unwrap_or(start);
+        let changes = changes.iter().copied().filter(|&change| change < end);
+        let from = match changes.clone().min() {
+            Some(first) if first <= self.from() => start + Time(first.saturating_sub(start).0 / 2),
+            _ => self.from(),
+        };
+        let to = if changes.max() >= Some(self.end()) { Time::MAX } else { self.end() };
+        let is_same = [from, to] == [self.from(), self.end()];
+        (Self::between(from, to), if is_same { Choice::Steady } else { Choice::Widened })
     }
 
     /// The part of it that has passed, if the run was `stopped` before its end.

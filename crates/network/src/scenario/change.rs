@@ -178,16 +178,7 @@ impl<D: AnyDevice> Change<D> for Differences<'_> {
             EntryChange::Whole => from(self.start_of(entry), &format!("`traffic.{entry}` differs")),
             _ => Divergence::NEVER,
         });
-        let quarters = (0..self.entries.len()).map(|entry| {
-            let what = format!(
-                "the messages of `traffic.{entry}` count towards other quarters of the measuring window"
-            );
-            from(new.recording.first_difference_in_quarters(&old.recording, entry), &what)
-        });
-        let all = [faults, from(self.window, "the measuring window differs")]
-            .into_iter()
-            .chain(entries)
-            .chain(quarters);
+        let all = [faults, from(self.window, "the measuring window differs")].into_iter().chain(entries);
         all.min_by_key(|divergence| divergence.time).unwrap_or(Divergence::NEVER)
     }
 

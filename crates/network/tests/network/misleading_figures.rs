@@ -37,9 +37,9 @@ fn timed_incast(from_ns: u64, every_ns: u64) -> Outcome {
 }
 
 #[test]
-fn a_timed_list_that_overloads_a_link_is_not_steady() {
+fn a_timed_list_that_overloads_a_link_has_a_warning() {
     for (every_ns, is_overloaded) in [(200, true), (360, true), (400, false), (800, false), (0, false)] {
-        assert_eq!(timed_incast(0, every_ns).warns_of("not_steady"), is_overloaded, "{every_ns}");
+        assert_eq!(timed_incast(0, every_ns).warns_of_growth(), is_overloaded, "{every_ns}");
     }
 }
 
@@ -62,7 +62,7 @@ fn warns_of_a_hot_scale_up_port(load: f64, messages: u32) -> bool {
             "kind = 'zipf', exponent = 0.3, size = '1200B', load = {load}, messages = {messages}"
         ))
         .run();
-    run.warns_of("not_steady") || run.warns_of("saturated")
+    run.warns_of_growth()
 }
 
 #[test]
@@ -76,14 +76,14 @@ fn a_short_stream_that_overloads_one_scale_up_port_has_a_warning() {
 }
 
 #[test]
-fn a_service_that_is_offered_more_than_it_can_serve_is_not_steady() {
+fn a_service_that_is_offered_more_than_it_can_serve_is_saturated() {
     // A prompt takes about 2 × 256 × 4 × 12 × 4096² operations, so it serves about 1,200 a second.
     for (rate, is_overloaded) in [(3000, true), (400, false)] {
         let service = format!(
             "kind = 'inference', layers = 4, hidden = 4096, requests = 300, rate = {rate}, prompt = 256, output = 2"
         );
         let run = switch(2).with("host.flops = 2.5e14").traffic(&service).run();
-        assert_eq!(run.warns_of("not_steady"), is_overloaded, "{rate}");
+        assert_eq!(run.warns_of("saturated"), is_overloaded, "{rate}");
     }
 }
 
@@ -140,7 +140,7 @@ fn is_list_unsteady_with(keys: &str, rows: impl Iterator<Item = [u64; 4]>) -> bo
     let text = String::from_iter(
         rows.map(|[time, from, to, bytes]| format!("{},{from},{to},{bytes}\n", time * 1000)),
     );
-    switch(33).with(keys).traffic("kind = 'trace', file = 't.csv'").file(&text).run().warns_of("not_steady")
+    switch(33).with(keys).traffic("kind = 'trace', file = 't.csv'").file(&text).run().warns_of_growth()
 }
 
 #[test]
@@ -244,7 +244,7 @@ fn a_list_whose_later_part_is_heavier_but_is_carried_has_no_warning() {
 fn an_idle_list_whose_later_messages_go_further_has_no_warning() {
     let rows =
         String::from_iter((0..500).map(|nth| format!("{},0,{},64\n", nth * 100_000, 1 + nth / 250 * 18)));
-    assert!(!mesh("[20]").traffic("kind = 'trace', file = 't.csv'").file(&rows).run().warns_of("not_steady"));
+    assert!(!mesh("[20]").traffic("kind = 'trace', file = 't.csv'").file(&rows).run().warns_of_growth());
 }
 
 #[test]
@@ -262,7 +262,7 @@ fn a_job_that_follows_another_is_no_backlog_of_the_stream_beside_it() {
         ]",
     );
     let warnings = study.run().json["warnings"].to_string();
-    assert!(!warnings.contains("did not clear"), "{warnings}");
+    assert!(!warnings.contains("Queues"), "{warnings}");
 }
 
 #[test]

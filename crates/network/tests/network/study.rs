@@ -273,6 +273,11 @@ impl Outcome {
         self.real(path) as u64
     }
 
+    /// Whether it says that its waits grew, or may have.
+    pub fn warns_of_growth(&self) -> bool {
+        self.warns_of("saturated") || self.warns_of("not_steady")
+    }
+
     pub fn warns_of(&self, code: &str) -> bool {
         self.json["warnings"].as_array().unwrap().iter().any(|warning| warning["code"] == code)
     }
