@@ -192,9 +192,8 @@ def saturate(
         out = _own_folder(scenario, "saturations", [messages])
     arguments = _arguments(scenario, out=out, messages=messages, workers=workers, hosts=hosts, launch=launch)
     answer = execute("saturate", arguments)
-    return {key: answer[key] for key in ("load", "rate", "low", "high", "notes") if key in answer} | {
-        "curve": pandas.json_normalize(answer["curve"])
-    }
+    keys = ("load", "rate", "low", "high", "within_expectations", "notes")
+    return {key: answer[key] for key in keys if key in answer} | {"curve": pandas.json_normalize(answer["curve"])}
 
 
 def explain(run: StrPath, *, slowest: int | None = None, since: str | None = None) -> dict[str, Any]:

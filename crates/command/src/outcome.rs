@@ -23,7 +23,7 @@ pub struct Assessment {
 pub struct Expectation {
     pub figure: String,
     met: bool,
-    text: String,
+    pub text: String,
 }
 
 impl Expectation {

@@ -5,12 +5,15 @@
 //! without the time that batches take to fill and to drain. Twice the requests can take twice as long by chance, as with
 //! half-empty batches or one long answer, so several doublings in a row must agree. Runs at lower rates are then left as a sweep.
 
+use std::collections::BTreeMap;
+
 use miette::miette;
 use serde_json::{Value, json};
 use warpsim_model::Time;
 use warpsim_network::Network;
 
 use super::conditions::Conditions;
+use super::goal;
 use super::inputs::Inputs;
 use super::point::Point;
 use super::probe::{self, set};
@@ -59,30 +62,47 @@ impl<'a> Service<'a> {
         // What a run has served can be served.
         let limit = further.max(served);
         let (mut curve, mut notes) = (Vec::new(), self.conditions.notes(&[]));
-        for rate in CURVE.map(|share| rounded(share * limit)) {
-            let (point, entries) = self.run(rate, &study)?;
+        let mut unmet = BTreeMap::new();
+        let mut measure = |rate: f64| {
+            if let Some(known) = unmet.get(&rate.to_bits()) {
+                return Ok(Option::clone(known));
+            }
+            let (point, result) = self.run(rate, &study)?;
+            let entries = &result["network"]["traffic"];
             let [first, later] = ["time_to_first_token_ps", "time_per_token_ps"].map(|key| &entries[0][key]);
             let probe = json!({ "rate": rate, "time_to_first_token_ps": first, "time_per_token_ps": later, "folder": point.folder });
             let text = format!("rate {rate:<8}first token {}; later tokens {}", tail(first), tail(later));
             study.say(&json!({ "type": "probe", "probe": probe }), &text);
             notes.extend(
-                first_to_end(&entries)
+                first_to_end(entries)
                     .map(|it| format!("At a rate of {rate}, traffic {it} ended before the requests did.")),
             );
-            curve.push(probe);
-            study.plan.points.push(point);
+            curve.push((rate, probe, point));
+            Ok::<_, Failure>(unmet.entry(rate.to_bits()).or_insert(goal::unmet(&result)).clone())
+        };
+        let (rates, mut has_goal) = (CURVE.map(|share| rounded(share * limit)), false);
+        for rate in rates {
+            has_goal |= measure(rate)?.is_some();
         }
         let [rate, low, high] = [limit, served.min(further), limit].map(rounded);
+        let goal = has_goal
+            .then(|| goal::search(&rates, rate, |rate| Ok(measure(rate)?.unwrap_or_default())))
+            .transpose()?;
+        curve.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let (curve, points): (Vec<_>, Vec<_>) =
+            curve.into_iter().map(|(_, probe, point)| (probe, point)).unzip();
+        study.plan.points.extend(points);
         let answer = json!({ "rate": rate, "low": low, "high": high, "notes": notes, "curve": curve });
-        study.conclude(answer, &finding(rate))
+        study.conclude(answer, goal, &finding(rate))
     }
 
     /// The rate of the longest run, and that of its further requests. It leaves as many requests as were first seen to be enough.
     fn limit(&mut self, study: &Study) -> Result<[f64; 2], Failure> {
         let (mut earlier, mut agreeing) = (None, 0);
         for _ in 0..=MOST_DOUBLINGS {
-            let ((_, entries), requests) = (self.run(AT_ONCE, study)?, self.requests);
-            if let Some(number) = first_to_end(&entries) {
+            let ((_, result), requests) = (self.run(AT_ONCE, study)?, self.requests);
+            let entries = &result["network"]["traffic"];
+            if let Some(number) = first_to_end(entries) {
                 return Err(Failure::BadInput(miette!(
                     help = "make that entry last longer, or leave it out",
                     "traffic.{number}: it ended before {requests} requests were served, so there is no single limit"
@@ -117,7 +137,7 @@ impl<'a> Service<'a> {
         )))
     }
 
-    /// The run at a rate, and the results of its traffic entries.
+    /// The run at a rate, and its result.
     fn run(&mut self, rate: f64, study: &Study) -> Result<(Point, Value), Failure> {
         let source =
             self.source.with([set(RATE, &rate.to_string()), set(REQUESTS, &self.requests.to_string())]);
@@ -126,16 +146,14 @@ impl<'a> Service<'a> {
         self.inputs.require_one_file_set()?;
         let folder = study.plan.path(&point);
         point.require_folder(&folder)?;
-        let mut result =
-            probe::run(&point, &folder, (study.resources_of(&point), self.dealer.as_ref()), None)?;
-        let entries = result["network"]["traffic"].take();
-        if entries[0]["unanswered_requests"] != 0 {
+        let result = probe::run(&point, &folder, (study.resources_of(&point), self.dealer.as_ref()), None)?;
+        if result["network"]["traffic"][0]["unanswered_requests"] != 0 {
             return Err(Failure::BadInput(miette!(
                 help = format!("{} says what was lost", folder.join("summary.txt").display()),
                 "traffic.0: some requests are never answered, so it has no limit"
             )));
         }
-        Ok((point, entries))
+        Ok((point, result))
     }
 }
 

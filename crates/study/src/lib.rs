@@ -18,6 +18,7 @@ mod conditions;
 mod designs;
 mod flags;
 mod formats;
+mod goal;
 mod inputs;
 mod overview;
 mod plan;

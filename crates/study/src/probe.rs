@@ -3,10 +3,8 @@
 //! The run is stopped after an eighth, a quarter, a half and all of its length, counted from when the [`Conditions`] have
 //! settled, and goes on from a checkpoint each time.
 //!
-//! Between two stops, some of the messages that are created add to the backlog. Under an overload that is a
-//! fixed share of them. At the very limit it is what a random walk gains, a share that falls with the square root of
-//! their number. A run whose backlog grows faster than that is not continued. A message that fails is never carried, so
-//! it stays in the backlog. An overload of only a few flows is left to [`tail`].
+//! The backlogs at each two stops are put to the [test of overload](judge), and a run that fails it is not continued. A message that
+//! fails is never carried, so it stays in the backlog. An overload of only a few flows is left to [`Tail`].
 //!
 //! A backlog also grows behind a burst, and while lost packets wait for their first timeout. So an overload must
 //! [last](super::backlog), and a search confirms its answer with runs of another [`Length`].
@@ -21,17 +19,19 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use warpsim_model::Time;
 use warpsim_network::Network;
+use warpsim_network::overload::{Chance, Reading, Verdict, judge};
 
 use super::backlog::Backlog;
 use super::child::{ChildRun, Run, TICK};
 use super::conditions::Conditions;
+use super::goal;
 use super::inputs::Inputs;
 use super::plan::Plan;
 use super::point::Point;
 use super::remote::Dealer;
 use super::scheduler::Resources;
 use super::status::Status;
-use super::tail::{LONGEST_STRETCH, Tail, Tails};
+use super::tail::Tail;
 use super::waits::{Wait, Waits};
 use crate::directory::{self, PARTIAL};
 use crate::failure::Failure;
@@ -41,6 +41,8 @@ use crate::scenario::{ModelKind, Override, Scenario, Source};
 pub(super) const LOAD: &str = "traffic.0.load";
 /// Keeps a run's [`Probe`] in its folder, so that it is made only once.
 const FILE: &str = "probe.json";
+/// The stream's other seeds count from here, clear of those that scenarios give.
+const FIRST_SEED: u64 = 1 << 32;
 
 /// By default each source creates this many messages of one size, and all sources together this many.
 const MESSAGES_OF_EACH: f64 = 400.0;
@@ -49,10 +51,10 @@ const MESSAGES_OF_ALL: f64 = 200_000.0;
 const ROUND_TRIPS: u64 = 32;
 /// And for this many times what its messages spend in hosts, which unlike a round trip is all on their way out.
 const DELAYS_IN_HOSTS: u64 = 16;
-/// While its age doubles, a queue at its limit gains about this many times the square root of the messages that come.
-const GAIN_AT_THE_LIMIT: f64 = 0.3;
-/// Before the last stop, only a gain that is several times as large is conclusive.
-const CLEAR_GAIN: f64 = 1.2;
+/// No run is more than so many times as long as the first.
+const LONGEST_STRETCH: u64 = 64;
+/// A run shows no trend if one wait, such as a timeout, takes up more than this share of it.
+const LONGEST_SHARE: f64 = 0.25;
 /// A link that drops this share of what it can carry is overloaded. It is about the error of a search.
 const SLIGHTEST_OVERLOAD: f64 = 0.02;
 /// Links that lose fewer packets than this hardly ever lose one twice in a run.
@@ -70,7 +72,7 @@ const MOST_MESSAGES: f64 = 2e7;
 const LONGEST_WARM_UP: f64 = 256.0;
 
 /// How long the runs at a load are.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Length {
     Usual,
     Double,
@@ -105,14 +107,13 @@ struct Trial {
     patience: u64,
     /// And the rest so many times.
     stretch: u64,
-    /// Whether it is made only to judge single flows. Then a backlog counts only if it clearly grows: chance takes it past
-    /// the lesser bound now and then, so each further run would lower the answer.
-    is_for_flows: bool,
+    /// The stream's, in place of the scenario's own.
+    seed: Option<u64>,
 }
 
 impl Trial {
     fn first(load: f64, length: Length) -> Self {
-        Self { load, length, patience: 1, stretch: 1, is_for_flows: false }
+        Self { load, length, patience: 1, stretch: 1, seed: None }
     }
 }
 
@@ -130,6 +131,9 @@ pub(super) struct Findings {
     /// The jobs that were over before the load was judged.
     #[serde(default)]
     pub past_jobs: Vec<usize>,
+    /// The expectations that a finished run missed, if there are any to miss.
+    #[serde(default)]
+    pub unmet: Option<Vec<String>>,
 }
 
 impl Probe {
@@ -259,14 +263,15 @@ impl<'a> Stream<'a> {
         self.point(Trial::first(load, length))
     }
 
-    fn point(&self, trial @ Trial { load, .. }: Trial) -> Result<Point, Failure> {
+    fn point(&self, trial @ Trial { load, seed, .. }: Trial) -> Result<Point, Failure> {
         let [.., from, to] = self.times(trial);
         let durations = self.conditions.lasting.iter().map(|&(number, start)| {
             set(&format!("traffic.{number}.duration"), &format!("{}ps", (to - start).0))
         });
         let window = set("output.measure", &format!("{{ from = '{}ps', to = '{}ps' }}", from.0, to.0));
+        let seed = seed.map(|seed| set("traffic.0.seed", &(FIRST_SEED + seed).to_string()));
         let source =
-            self.source.with([set(LOAD, &load.to_string())].into_iter().chain(durations).chain([window]));
+            self.source.with([set(LOAD, &load.to_string()), window].into_iter().chain(durations).chain(seed));
         let mut inputs = self.inputs.lock().expect("nothing panics with the lock");
         let point = Point::new(source, &[LOAD.into()], vec![load.to_string()], self.models, &mut inputs)?;
         inputs.require_one_file_set().map(|()| point)
@@ -277,15 +282,16 @@ impl<'a> Stream<'a> {
     pub fn probe(
         &self,
         (load, length): (f64, Length),
+        seed: Option<u64>,
         plan: &Plan,
         resources: Resources,
     ) -> Result<(Findings, Point), Failure> {
-        let (mut trial, mut earlier) = (Trial::first(load, length), None);
+        let (mut trial, mut earlier) = (Trial { seed, ..Trial::first(load, length) }, None);
         let has_changed = self.conditions.settled > self.conditions.start();
         let has_timeouts = length == Length::Timeouts && self.timeout > Some(Time::ZERO);
         let may_recover = has_timeouts || length > Length::Usual && has_changed;
         loop {
-            let (mut findings, point) = self.judge(trial, plan, resources)?;
+            let (mut findings, point) = self.stretch(trial, plan, resources)?;
             let (backlog, room) = (
                 findings.backlog,
                 self.longest_warm_up
@@ -314,8 +320,8 @@ impl<'a> Stream<'a> {
         }
     }
 
-    /// Runs a trial, and then longer ones for as long as its slowest messages leave a doubt.
-    fn judge(
+    /// Runs a trial, and then longer ones for as long as its slowest flows leave a doubt.
+    fn stretch(
         &self,
         mut trial: Trial,
         plan: &Plan,
@@ -329,59 +335,49 @@ impl<'a> Stream<'a> {
                 .map(|findings| (findings, point))
         };
         let (load, (mut first, point)) = (trial.load, run(trial)?);
-        let (mut last, mut tails) = (first.clone(), Tails::default());
+        let latency = |run: &Findings, key| run.probe.message_latency_ps[key].as_f64().unwrap_or(0.0);
+        let (mut last, fastest) = (first.clone(), latency(&first, "min"));
+        let step = (self.step / load).max(self.slowest_step);
+        let [mut flows, mut receivers] = [(); 2].map(|()| Tail::new(self.sources, step, self.error));
         while !last.probe.saturated {
-            let [tail, flow, receiver] = self.tails(&last, &first.probe, trial);
-            tails.messages.push(tail);
-            tails.flows.push(flow);
-            tails.receivers.push(receiver);
+            let ([warm, .., end], Waits { of_a_flow, at_a_receiver }) = (self.times(trial), last.waits);
+            let length = (end - warm).0 as f64;
+            let of_a_flow = Wait { picoseconds: of_a_flow.picoseconds - fastest, ..of_a_flow };
+            // Where packets are often lost, the slowest messages are only those that had most timeouts.
+            let (verdict, slowest) = match self.loses_often {
+                true => {
+                    let of_flows = flows.add(length, Wait { flows: f64::MAX, ..of_a_flow });
+                    (receivers.add(length, at_a_receiver).max(of_flows), "p999")
+                }
+                false => (flows.add(length, of_a_flow), "max"),
+            };
+            let wait = latency(&last, slowest) - fastest;
+            let is_too_short = wait > LONGEST_SHARE * length;
+            let can_outlast_it = wait < LONGEST_SHARE * length * (LONGEST_STRETCH / trial.stretch) as f64;
+            let is_in_doubt = verdict == Verdict::Undecided || is_too_short && can_outlast_it;
             trial.stretch *= 2;
-            match tails.is_overloaded(self.error, self.loses_often) {
-                Some(true) => (last.probe.saturated, last.probe.message_latency_ps) = (true, Value::Null),
-                None if self.can_afford(trial) && trial.stretch as f64 <= LONGEST_STRETCH => {
-                    trial.is_for_flows |= !tails.leave_messages_in_doubt(self.error);
-                    (last, _) = run(trial)?;
-                }
-                verdict => {
-                    first.probe.notes.extend((verdict.is_none() || tail.is_too_short()).then(|| {
-                        format!(
-                            "At a load of {load} a message waited for {:.1} µs, and the run is too short to tell whether \
-                             such waits add up. The limit may be lower: raise --messages.",
-                            tail.wait / 1e6
-                        )
-                    }));
-                    return Ok((first, point));
-                }
+            if verdict == Verdict::Overloaded {
+                (last.probe.saturated, last.probe.message_latency_ps) = (true, Value::Null);
+            } else if is_in_doubt && self.can_afford(trial) && trial.stretch <= LONGEST_STRETCH {
+                (last, _) = run(trial)?;
+            } else {
+                first.probe.notes.extend((is_in_doubt || is_too_short).then(|| {
+                    format!(
+                        "At a load of {load} a message waited for {:.1} µs, and the run is too short to tell whether \
+                         such waits add up. The limit may be lower: raise --messages.",
+                        wait / 1e6
+                    )
+                }));
+                return Ok((first, point));
             }
         }
         Ok((last, point))
     }
 
-    /// Those of the slowest message, flow and receiver.
-    fn tails(&self, Findings { probe, waits, .. }: &Findings, usual: &Probe, trial: Trial) -> [Tail; 3] {
-        let latency = |run: &Probe, key| run.message_latency_ps[key].as_f64().unwrap_or(0.0);
-        let [warm, .., end] = self.times(trial);
-        let length = (end - warm).0 as f64;
-        let (fastest, walk) =
-            (latency(usual, "min"), (length * (self.step / probe.load).max(self.slowest_step)).sqrt());
-        // Where packets are often lost, the very slowest message is only the one that had most timeouts.
-        let slowest = if self.loses_often { "p999" } else { "max" };
-        let [mean, wait] = ["mean", slowest].map(|key| latency(probe, key) - fastest);
-        // Only the sources that wait have a chance to be the slowest.
-        let of_a_message = Wait { picoseconds: wait, flows: self.sources * mean / wait };
-        let of_a_flow = Wait { picoseconds: waits.of_a_flow.picoseconds - fastest, ..waits.of_a_flow };
-        [of_a_message, of_a_flow, waits.at_a_receiver].map(|Wait { picoseconds, flows }| Tail {
-            length,
-            wait: picoseconds,
-            flows,
-            walk,
-        })
-    }
-
     /// Runs the `point` of a trial in a `folder`, unless that has been done before.
     fn run_once(
         &self,
-        trial @ Trial { load, is_for_flows, .. }: Trial,
+        trial @ Trial { load, stretch, .. }: Trial,
         point: &Point,
         folder: &Path,
         resources: Resources,
@@ -395,7 +391,7 @@ impl<'a> Stream<'a> {
         directory::remove_run(folder);
         self.dealer.iter().for_each(|dealer| dealer.discard(point));
 
-        let ([_, stops @ ..], mut earlier) = (self.times(trial), None);
+        let ([warm, stops @ ..], mut earlier) = (self.times(trial), None);
         let (mut drops, mut backlog) = (0, Backlog::default());
         let (mut carried_share, mut stopped_at_ps) = (1.0, None);
         for stop in stops {
@@ -405,7 +401,12 @@ impl<'a> Stream<'a> {
             let messages = &result["network"]["traffic"][0]["messages"];
             let [sent, delivered] =
                 ["sent", "delivered"].map(|count| messages[count].as_f64().unwrap_or(0.0));
-            let Some((was_sent, was_backlog)) = earlier.replace((sent, sent - delivered)) else {
+            let reading = Reading {
+                age: (stop - warm).0 as f64,
+                wait: (sent - delivered) / self.messages_in(Time(1), load),
+            };
+            let Some((was_sent, was_backlog, was)) = earlier.replace((sent, sent - delivered, reading))
+            else {
                 (backlog.of_stream, backlog.of_bursts) =
                     (sent - delivered, self.conditions.left_of_bursts(&result["network"]));
                 continue;
@@ -417,8 +418,12 @@ impl<'a> Stream<'a> {
             }
             let (created, gain) = ((sent - was_sent).max(1.0), sent - delivered - was_backlog);
             carried_share = (1.0 - gain / created).min(1.0);
-            let limit = if stop == stops[3] && !is_for_flows { GAIN_AT_THE_LIMIT } else { CLEAR_GAIN };
-            backlog.is_in_doubt = gain > limit * (created * self.walks).sqrt();
+            // A run that is not stretched ends in a guess. Chance tips that now and then, so each further guess would lower the answer.
+            let chance = match stop == stops[3] && stretch == 1 {
+                true => Chance::even(self.step / load),
+                false => Chance::of_mean(self.sources, self.step / load),
+            };
+            backlog.is_in_doubt = judge(&[was, reading], chance, 0.0) == Verdict::Overloaded;
             if backlog.is_in_doubt && gain > backlog.chance([was_backlog, sent - delivered]) {
                 backlog.is_in_doubt = false;
                 stopped_at_ps = Some(stop.0);
@@ -457,7 +462,14 @@ impl<'a> Stream<'a> {
         };
         let waits = waits.map_err(|error| Failure::Other(miette!("{error}; run again to go on")))?;
         let past_jobs = self.conditions.past_jobs(network);
-        let findings = Findings { probe, waits, has_lost_packets: drops > 0, backlog, past_jobs };
+        let findings = Findings {
+            probe,
+            waits,
+            has_lost_packets: drops > 0,
+            backlog,
+            past_jobs,
+            unmet: goal::unmet(&result),
+        };
         directory::publish(folder, FILE, directory::pretty(&findings))?;
         Ok(findings)
     }

@@ -1,6 +1,7 @@
 //! `warpsim saturate`: a bisection for the load at which the first traffic entry saturates the network.
 //!
 //! Its runs are short, so their answer is confirmed by longer ones. If those disagree, it searches on with such runs.
+//! Its bounds are then widened until the stream's other seeds agree with them.
 //! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
 
 use std::collections::VecDeque;
@@ -10,9 +11,10 @@ use std::thread;
 
 use clap::Args;
 use miette::miette;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::capacity::{self, RATE, Service};
+use super::goal;
 use super::plan::{Plan, SATURATE};
 use super::point::Point;
 use super::probe::{Findings, LOAD, Length, Probe, Stream};
@@ -37,6 +39,8 @@ const LIGHT_LOADS: [f64; 3] = [0.25, 0.5, 0.75];
 const MOST_ABREAST: usize = 7;
 /// A bound is confirmed at so many times the search's error beyond it.
 const MARGIN: f64 = 2.0;
+/// The bounds must hold for so many other seeds of the stream.
+const OTHER_SEEDS: u64 = 2;
 
 #[derive(Args)]
 pub struct Flags {
@@ -113,12 +117,14 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
             search.run_ahead(&loads_to_come(low, high))?;
             *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
         }
+        let mut goal = None;
         if search.confirm(low, high)? {
             search.try_light_loads(low)?;
+            goal = search.within_expectations(high)?;
         }
         // A longer run may have moved a bound, and so does a lighter load that was too much.
         match search.bounds() {
-            bounds if bounds == (low, high) => return search.conclude(low, high),
+            bounds if bounds == (low, high) => return search.conclude((low, high), goal),
             bounds => (low, high) = bounds,
         }
     }
@@ -126,8 +132,13 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
 
 fn finding(load: f64, low: f64, high: f64) -> String {
     match (low, high) {
-        (0.0, _) => format!("It is saturated even at a load of {high}."),
-        (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
+        (0.0, _) if load <= LEAST_LOAD => format!("It is saturated even at a load of {high}."),
+        (_, 1.0) if load > 1.0 - PRECISION.0 && next_load(low, high).is_none() => {
+            format!("It carries every load that was tried, up to {low}.")
+        }
+        _ if low == 0.0 || high == 1.0 => {
+            format!("It saturates at a load of about {load}, between {low} and {high}.")
+        }
         _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
     }
 }
@@ -167,20 +178,75 @@ impl Search<'_> {
         thread::scope(|scope| {
             for &load in loads.iter().take(room) {
                 // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = move || _ = self.stream.probe((load, self.length), &self.study.plan, each);
+                let probe = move || _ = self.stream.probe((load, self.length), None, &self.study.plan, each);
                 _ = thread::Builder::new().spawn_scoped(scope, probe);
             }
         });
         Ok(())
     }
 
+    fn has_lost_packets(&self, low: f64, high: f64) -> bool {
+        [low, high].iter().filter_map(|&load| self.findings(load)).any(|it| it.has_lost_packets)
+    }
+
+    fn confirming_length(&self, low: f64, high: f64) -> Length {
+        let needs_timeouts = self.has_lost_packets(low, high) && self.stream.timeout.is_some();
+        self.length.max(if needs_timeouts { Length::Timeouts } else { Length::Double })
+    }
+
+    /// Moves a `bound` out, in ever longer steps, until the other seeds agree that the next step `is_too_much`, or is not.
+    fn widen(&self, bound: f64, is_too_much: bool, length: Length) -> Result<f64, Failure> {
+        let (mut load, mut factor, mut steps) = (bound, 1.0 + MARGIN * self.stream.error, 0);
+        loop {
+            load = rounded(if is_too_much { load * factor } else { load / factor });
+            let is_beyond_all = !(LEAST_LOAD..1.0).contains(&load);
+            if is_beyond_all || self.do_other_seeds_agree(load, is_too_much, length)? {
+                return Ok(match steps {
+                    0 => bound,
+                    _ if is_beyond_all => load.min(1.0).floor(),
+                    _ => load,
+                });
+            }
+            (factor, steps) = (factor.powi(1 + steps.min(1)), steps + 1);
+        }
+    }
+
+    /// A seed disagrees only if it also does so in runs of the confirming `length`.
+    fn do_other_seeds_agree(&self, load: f64, is_too_much: bool, length: Length) -> Result<bool, Failure> {
+        for seed in 1..=OTHER_SEEDS {
+            let differs = |length| {
+                let resources = self.study.resources_of(&self.stream.at(load, length)?);
+                let (findings, _) =
+                    self.stream.probe((load, length), Some(seed), &self.study.plan, resources)?;
+                let line = json!({ "type": "other_seed", "seed": seed, "probe": findings.probe });
+                self.study.say(&line, &format!("{} (other seed {seed})", describe(&findings.probe)));
+                Ok::<_, Failure>(findings.probe.saturated != is_too_much)
+            };
+            if differs(self.length)? && (length == self.length || differs(length)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The most load below the `limit` that meets the scenario's expectations, if it has any.
+    fn within_expectations(&mut self, limit: f64) -> Result<Option<Value>, Failure> {
+        let carried =
+            self.tried.iter().map(|(it, _)| it).filter(|it| it.unmet.is_some() && it.probe.load < limit);
+        let mut carried = Vec::from_iter(carried.map(|it| it.probe.load));
+        carried.sort_by(f64::total_cmp);
+        let unmet = |load| {
+            let is_saturated = self.is_saturated(load)?;
+            let unmet = self.findings(load).and_then(|it| it.unmet.clone()).filter(|_| !is_saturated);
+            Ok(unmet.unwrap_or_else(|| vec!["the load is not carried".to_owned()]))
+        };
+        (!carried.is_empty()).then(|| goal::search(&carried, limit, unmet)).transpose()
+    }
+
     /// Whether longer runs agree that the limit is between these bounds. If not, only they are believed from now on.
     fn confirm(&mut self, low: f64, high: f64) -> Result<bool, Failure> {
-        let has_lost_packets =
-            [low, high].iter().filter_map(|&load| self.findings(load)).any(|it| it.has_lost_packets);
-        let length =
-            if has_lost_packets && self.stream.timeout.is_some() { Length::Timeouts } else { Length::Double };
-        self.doubt = (has_lost_packets && length < Length::Timeouts).then_some(
+        let length = self.confirming_length(low, high);
+        self.doubt = (self.has_lost_packets(low, high) && length < Length::Timeouts).then_some(
             "Packets were lost, and `transport.retransmit_after` is too long for any run to outlast. The limit may be far from this.",
         );
         if length <= self.length {
@@ -241,7 +307,7 @@ impl Search<'_> {
     /// Whether runs of a length are saturated. They take the place of any others at that load.
     fn try_load(&mut self, load: f64, length: Length) -> Result<bool, Failure> {
         let resources = self.study.resources_of(&self.stream.at(load, length)?);
-        let (findings, point) = self.stream.probe((load, length), &self.study.plan, resources)?;
+        let (findings, point) = self.stream.probe((load, length), None, &self.study.plan, resources)?;
         self.study.say(&json!({ "type": "probe", "probe": findings.probe }), &describe(&findings.probe));
         let saturated = findings.probe.saturated;
         self.tried.retain(|(other, _)| other.probe.load != load);
@@ -249,19 +315,28 @@ impl Search<'_> {
         Ok(saturated)
     }
 
-    fn conclude(mut self, low: f64, high: f64) -> Result<(), Failure> {
+    fn conclude(mut self, (low, high): (f64, f64), goal: Option<Value>) -> Result<(), Failure> {
+        let length = self.confirming_length(low, high);
+        let widest = [self.widen(low, false, length)?, self.widen(high, true, length)?];
         self.tried.sort_by(|(one, _), (other, _)| one.probe.load.total_cmp(&other.probe.load));
         let (load, curve) =
             (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(it, _)| &it.probe)));
         let bounds = curve.iter().filter(|probe| [low, high].contains(&probe.load));
         let mut notes = self.stream.conditions.notes(self.findings(low).map_or(&[], |it| &it.past_jobs));
         notes.extend(bounds.flat_map(|probe| probe.notes.clone()).chain(self.doubt.map(str::to_owned)));
+        notes.extend((widest != [low, high]).then(|| {
+            format!(
+                "With the scenario's own seed the limit is between {low} and {high}. Other seeds disagree, so the bounds are wider. \
+                 Either the limit depends on the partners that the stream draws, or the runs are too short: raise --messages."
+            )
+        }));
+        let [low, high] = widest;
         let answer = json!({ "load": load, "low": low, "high": high, "notes": notes, "curve": curve });
         self.study
             .plan
             .points
             .extend(self.tried.into_iter().filter(|(it, _)| !it.probe.saturated).map(|(_, point)| point));
-        self.study.conclude(answer, &finding(load, low, high))
+        self.study.conclude(answer, goal, &finding(load, low, high))
     }
 }
 

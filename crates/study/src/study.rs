@@ -32,7 +32,11 @@ impl Study {
         print(&if self.json { json.to_string() } else { text.into() });
     }
 
-    pub fn conclude(&self, answer: Value, finding: &str) -> Result<(), Failure> {
+    /// `goal` is what the search within the scenario's expectations has found, if it has any.
+    pub fn conclude(&self, mut answer: Value, goal: Option<Value>, finding: &str) -> Result<(), Failure> {
+        if let Some(goal) = goal {
+            answer["within_expectations"] = goal;
+        }
         // An earlier search's answer stays until now, and must not be beside this one's tables.
         self.plan.confirm()?;
         warpsim_cluster::withdraw_output(&self.plan.out, FILE).while_("removing the earlier answer")?;
@@ -50,11 +54,12 @@ pub(super) fn show_answer(out: &Path, json: bool, mut answer: Value, finding: &s
     answer["type"] = "saturation".into();
     let notes = answer["notes"].as_array().into_iter().flatten().filter_map(Value::as_str);
     let notes = String::from_iter(notes.map(|note| format!("note: {note}\n")));
+    let goal = super::goal::finding(&answer).map_or(String::new(), |goal| goal + "\n");
     let file = warpsim_store::held::name_of(&out.join(FILE));
     print(&if json {
         answer.to_string()
     } else {
-        format!("\n{finding}\n{notes}The curve is in {}", file.display())
+        format!("\n{finding}\n{goal}{notes}The curve is in {}", file.display())
     });
 }
 

@@ -56,8 +56,9 @@ fn of_a_flow(mut bins: Vec<[f64; 2]>, sources: f64) -> Wait {
 
 fn at_a_receiver(mut receivers: Vec<[f64; 2]>, sent: f64) -> Wait {
     let usual = exceeded_by(0.5, &mut receivers);
-    // A wait that grows steadily ends at twice its mean.
-    let waits = receivers.iter().map(|[latency, count]| 2.0 * (latency - usual) * count / sent.max(1.0));
+    // A wait that grows steadily ends a third above its mean in the later half, which is measured.
+    let waits =
+        receivers.iter().map(|[latency, count]| 4.0 / 3.0 * (latency - usual) * count / sent.max(1.0));
     let longest = waits.clone().fold(0.0, f64::max);
     Wait {
         picoseconds: longest,

@@ -6,6 +6,8 @@
 
 /// A wait may grow by so many times what it is expected to at the very limit, and still be chance.
 const MARGIN: f64 = 2.0;
+/// The longest wait is taken for noise while it grows by less than so many standard deviations of one random walk.
+const WALKS: f64 = 1.5;
 /// A single step up is a burst or a timeout. An overload adds at least this share of its part between any two readings.
 const EVENNESS: f64 = 0.25;
 /// The longest wait of fewer queues than this varies as much as that of so many.
@@ -41,15 +43,25 @@ pub struct Chance {
 }
 
 impl Chance {
-    /// For the mean wait of so many `queues`, each of which walks in `step`s of so many picoseconds.
+    /// For a run so long that the tolerance covers it.
+    pub const NONE: Self = Self { noise: 0.0, reach: 0.0 };
+
+    /// For a best guess: what a queue at its limit gains on average, if it walks in `step`s of so many picoseconds.
+    pub fn even(step: f64) -> Self {
+        let mean = (std::f64::consts::FRAC_2_PI * step).sqrt();
+        Self { noise: mean, reach: mean }
+    }
+
+    /// For the mean wait of so many `queues`, each of which walks in such `step`s.
     pub fn of_mean(queues: f64, step: f64) -> Self {
-        Self { noise: MARGIN * (step / queues).sqrt(), reach: MARGIN * step.sqrt() }
+        let noise = MARGIN * (step / queues).sqrt();
+        Self { noise, reach: MARGIN * step.sqrt() + noise }
     }
 
     /// For their longest wait. The highest of n normal draws is about the square root of 2 ln n.
     pub fn of_longest(queues: f64, step: f64) -> Self {
         let reach = MARGIN * (2.0 * queues.max(FEWEST_QUEUES).ln() * step).sqrt();
-        Self { noise: MARGIN * step.sqrt(), reach }
+        Self { noise: WALKS * step.sqrt(), reach }
     }
 }
 

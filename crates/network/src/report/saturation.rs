@@ -115,7 +115,7 @@ impl Traffic<'_> {
         let carried = (1.0 - gain / backlog.created(&later).messages as f64).min(1.0);
         Some(Growth {
             entry,
-            verdict: verdict(readings, Chance::of_mean(sources, load.gap * load.burstiness)),
+            verdict: verdict(readings, Chance::of_mean(sources, lost.max(load.gap * load.burstiness))),
             sign: format!("{:.0}% of the load of {entry:?} was carried", 100.0 * carried),
         })
     }
@@ -146,7 +146,7 @@ impl Traffic<'_> {
             None => (1.0, step.max(on_a_link(all.largest as f64))),
         };
         let chance = Chance {
-            reach: Chance::of_longest(queues, longest_step).reach,
+            reach: Chance::of_longest(queues, longest_step.max(self.timeout())).reach,
             ..Chance::of_longest(queues, step)
         };
         let is_burst = load.is_none() && last > BURST.0 * length && length < BURST.1 * self.crossing();

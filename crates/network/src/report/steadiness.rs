@@ -113,12 +113,12 @@ impl<'a> Stream<'a> {
         };
         let (window, warm) = (network.recording.window, period.start + Time(crossing));
         let length = window.length(totals.last_delivery);
-        let has_warm_up = warm.saturating_sub(window.from()).0 as f64 > TOLERANCE * length.0 as f64;
-        let flaw = match (has_warm_up, window.end() > period.end) {
-            (true, true) => "both the warm-up and the drain",
-            (true, false) => "the warm-up",
-            (false, true) => "the drain",
-            (false, false) => return None,
+        let warm_up = warm.saturating_sub(window.from()).0 as f64;
+        let flaw = match window.end() > period.end {
+            true if warm_up > 0.0 => "both the warm-up and the drain",
+            true => "the drain",
+            false if warm_up > TOLERANCE * length.0 as f64 => "the warm-up",
+            false => return None,
         };
         let longer =
             format!("It is too short to settle: raise `traffic.{}.{}`", entry.0, self.load.length_key);
@@ -175,7 +175,7 @@ impl<'a> Stream<'a> {
         let (step, window) =
             (wire_time * load.burstiness, network.recording.window.length(totals.last_delivery));
         let is_full = |sending: Time, time: f64| sending.0 as f64 > time - DEVIATIONS * (time * step).sqrt();
-        let wait = (messages.latency.max() - messages.latency.min()) as f64;
+        let wait = (messages.latency.max() - messages.latency.min().min(network.round_trip().0 / 2)) as f64;
         (load.length < TOO_FEW_TO_TELL * step
             && is_full(link.in_window, window.0 as f64)
             && is_full(link.in_all, load.length)

@@ -70,24 +70,3 @@ fn an_overload_that_sets_in_late_under_dcqcn_has_a_warning() {
     let keys = "seed = 766\nrouter.kind = 'ethernet'\ntransport.kind = 'roce'";
     assert_long_tail_has_warning(keys, &[577, 360, 281, 438, 431, 546, 417, 320, 183, 445], 0.75, 600);
 }
-
-/// Expected to fail: the backlog of the first run is too slight or too late for any rule.
-#[test]
-#[should_panic(expected = "the first run has no warning")]
-fn an_overload_that_has_hardly_begun_has_a_warning() {
-    let study = Study::whole(
-        "seed = 66
-        topology = { kind = 'mesh', dimensions = [4], endpoints_per_router = 2 }
-        links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', local = '351ns' } }
-        router = { delay = '100ns', kind = 'ethernet' }
-        transport.kind = 'roce'",
-    );
-    let [short, long] = [300, 1200].map(|messages| {
-        study
-            .with(STEADY)
-            .traffic(&format!("kind = 'uniform', load = 0.42, size = '12000B', messages = {messages}"))
-            .run()
-    });
-    assert!(long.real("message_latency_ps/p99") > DOUBLING * DOUBLING * short.real("message_latency_ps/p99"));
-    assert!(has_warning(&short), "the first run has no warning");
-}

@@ -146,3 +146,56 @@ fn long_streams_alone_are_measured_in_their_steady_state_by_default() {
         assert_eq!(study.run().json, study.with(WHOLE_RUN).run().json);
     }
 }
+
+/// A stream of 1 ms on a torus, in which one link is down for 100 µs, and lost packets wait for 4 ms.
+fn with_an_outage(at_us: u64) -> Study {
+    let study = mesh("[4, 4]").with("topology.kind = 'torus'\nhello = { every = '10us', dead_after = 3 }");
+    let fault =
+        format!("kind = 'link-down', routers = [0, 1], at = '{at_us}us', repair_at = '{}us'", at_us + 100);
+    let stream = "kind = 'uniform', size = '1200B', load = 0.2, duration = '1ms'";
+    study.with("transport.retransmit_after = '4ms'").traffic(stream).fault(&fault)
+}
+
+#[test]
+fn the_default_window_leaves_out_no_fault_and_no_repair() {
+    for at_us in [0, 100, 500, 700] {
+        let outcome = with_an_outage(at_us).run();
+        let [from, to] = window(&outcome);
+        assert!(from <= at_us * 1_000_000 && to == 1_000_000_000, "{from} to {to}, for {at_us}");
+        assert!(outcome.count("message_latency_ps/max") > 4_000_000_000, "{at_us}");
+    }
+    assert_eq!(window(&with_an_outage(2000).run()), [500_000_000, 1_000_000_000]);
+    assert_eq!(window(&with_an_outage(100).with(STEADY).run()), [500_000_000, 1_000_000_000]);
+}
+
+#[test]
+fn nor_a_fault_among_a_streams_last_messages() {
+    let stream = mesh("[2]").uniform(400, 0.2);
+    let [_, to] = window(&stream.run());
+    let fault =
+        format!("kind = 'link-down', routers = [0, 1], at = '{}ps', repair_at = '1ms'", to + 1_000_000);
+    let outcome = stream.fault(&fault).run();
+    assert!(window(&outcome)[1] > 1_000_000_000 && outcome.count("message_latency_ps/max") > 500_000_000);
+    assert!(outcome.json["warnings"].to_string().contains("to take in every fault"));
+}
+
+#[test]
+fn buffers_are_averaged_over_the_window_that_the_result_names() {
+    let burst = switch(8).with("output.records = ['buffers']");
+    let burst =
+        burst.traffic("kind = 'incast', to = [0], arrivals = 'together', messages = 1, size = '12kB'");
+    for study in [ethernet(&burst), burst] {
+        let found = study.run();
+        let given = study.with(&format!("output.measure.to = '{}ps'", window(&found)[1])).run();
+        let fullest = |run: &Outcome| f64::from_bits(run.rows("buffers", ["mean_bytes"]).last().unwrap()[0]);
+        assert!(fullest(&given) > 1000.0);
+        assert_near(fullest(&found) / fullest(&given), 1.0, 0.001);
+    }
+}
+
+#[test]
+fn the_endpoints_latencies_are_those_of_the_window_too() {
+    let outcome = with_an_outage(100).with(STEADY).run();
+    let slowest = outcome.rows("endpoints", ["max_message_latency_ps"]).last().unwrap()[0];
+    assert!(slowest == outcome.count("message_latency_ps/max") && slowest < 1_000_000_000, "{slowest}");
+}

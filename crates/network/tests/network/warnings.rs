@@ -494,3 +494,64 @@ fn the_buffer_that_is_advised_is_rounded_to_a_packet() {
     assert!(warnings.contains("set `router.buffer` to 80B or more"), "{warnings}");
     assert!(!chip.with("router.buffer = '80B'").run().warns_of("buffer_limited"));
 }
+
+#[test]
+fn waits_for_a_dead_link_are_not_called_a_warm_up() {
+    let study = mesh("[2]").with("topology.endpoints_per_router = 4\ntransport.retransmit_after = '40us'");
+    let study = study
+        .uniform(1000, 0.2)
+        .fault("kind = 'link-down', routers = [0, 1], at = '30us', repair_at = '200us'");
+    let outcome = measured(&study, "20us", "150us").run();
+    let warnings = outcome.json["warnings"].to_string();
+    assert!(
+        outcome.count("message_latency_ps/p50") > 20_000_000 && !warnings.contains("warm-up"),
+        "{warnings}"
+    );
+}
+
+#[test]
+fn a_job_that_hangs_is_told_which_link_was_down_and_how_to_outlast_it() {
+    let job = switch(4).traffic("kind = 'alltoall', size = '1MiB'");
+    let job = job.fault("kind = 'link-down', endpoint = 3, at = '10us', repair_at = '10s'");
+    for (study, key) in [
+        (ethernet(&job), "`transport.max_retries`"),
+        (job.with(UNRELIABLE), "`transport.kind`"),
+        (job.clone(), "`transport.max_retries`"),
+    ] {
+        let outcome = study.run();
+        let warnings = outcome.json["warnings"].to_string();
+        assert!(outcome.json["outcome"] == "unfinished" && outcome.warns_of("gave_up"), "{warnings}");
+        assert!(
+            warnings.contains("endpoint 3 was down from 10us to 10s") && warnings.contains(key),
+            "{warnings}"
+        );
+    }
+}
+
+#[test]
+fn a_light_stream_is_not_blamed_for_the_link_that_a_flood_fills() {
+    let flood = "{ kind = 'incast', endpoints.first = 56, to = [0], arrivals = 'together', messages = 1, size = '1MB' }";
+    for duration in ["25us", "100us", "500us"] {
+        let light = format!(
+            "{{ kind = 'uniform', endpoints = {{ first = 1, count = 55 }}, size = '1200B', load = 0.1, duration = '{duration}' }}"
+        );
+        assert_eq!(
+            codes(&switch(64).with(STEADY).with(&format!("traffic = [{flood}, {light}]"))),
+            NONE,
+            "{duration}"
+        );
+    }
+}
+
+#[test]
+fn an_overload_is_saturation_in_any_window() {
+    let ring = mesh("[16]").with("topology.kind = 'torus'");
+    for (messages, load) in [(100, 1.0), (1500, 0.6), (1500, 1.0)] {
+        for keys in ["", WHOLE_RUN, "output.measure.from = '5us'"] {
+            assert!(
+                ring.uniform(messages, load).with(keys).run().warns_of("saturated"),
+                "{messages} {load} {keys}"
+            );
+        }
+    }
+}

@@ -244,9 +244,8 @@ fn packets_that_wait_for_a_timeout_do_not_set_the_limit() {
     }
 }
 
-/// Expected to fail: a run has too few stalls, so chance feigns an overload. Flows that never run dry carry 0.148.
+/// Flows that never run dry carry 0.148.
 #[test]
-#[should_panic(expected = "--set seed=4: 0.1")]
 fn the_limit_of_flows_that_timeouts_stall_is_found_to_within_five_percent() {
     let scenario = r#"topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 2 }
         links = { bandwidth = "100Gbps", latency = { endpoint = "100ns" }, loss = 0.03 }
@@ -254,6 +253,65 @@ fn the_limit_of_flows_that_timeouts_stall_is_found_to_within_five_percent() {
         transport = { kind = "uet", retransmit_after = "100us" }
         traffic = [{ kind = "shift", by = 1, messages = 100, size = "4KiB", load = 0.5 }]"#;
     assert_limit(scenario, "--messages 400 --set seed=4", 0.14..0.156);
+}
+
+#[test]
+fn bounds_are_widened_until_other_seeds_agree() {
+    // A permutation's limit is set by how many of its four flows from each switch cross the link between them.
+    let scenario = r#"topology = { kind = "mesh", dimensions = [2], endpoints_per_router = 4 }
+        links = { bandwidth = "100Gbps", latency = { endpoint = "25ns", local = "25ns" } }
+        router = { delay = "100ns", buffer = "32KiB" }
+        transport.kind = "none"
+        traffic = [{ kind = "permutation", messages = 100, size = "4KiB", load = 0.4 }]"#;
+    let answers = [1, 2, 3].map(|seed| {
+        let workdir = study_of(scenario);
+        expect(0, &workdir, "saturate", &format!("--messages 1000 --set seed={seed}"));
+        json(&workdir, "saturation.json")
+    });
+    let width = |answer: &Value| answer["high"].as_f64().unwrap() / answer["low"].as_f64().unwrap();
+    let is_noted = |answer: &Value| answer["notes"].to_string().contains("Other seeds disagree");
+    assert!(answers.iter().all(|answer| is_noted(answer) == (width(answer) > 1.06)), "{answers:?}");
+    assert!(answers.iter().any(|answer| width(answer) > 1.25), "{answers:?}");
+}
+
+#[test]
+fn a_search_finds_the_most_load_that_meets_the_expectations() {
+    // A message waits for ρ / 2(1 − ρ) of its 333 ns on the wire, which is one such time at a load of two thirds.
+    let idle = {
+        let workdir = study_of(PAIR);
+        expect(0, &workdir, "run", "");
+        json(&workdir, "result.json")["network"]["message_latency_ps"]["min"].as_u64().unwrap()
+    };
+    let latency = format!("{{ figure = 'message_latency_ps.mean', at_most = {} }}", idle + 333_000);
+    for (least, loads) in [(0.0, 0.64..0.69), (0.4, 0.64..0.69), (0.8, 0.0..0.001)] {
+        let throughput = format!("{{ figure = 'accepted_load', at_least = {least} }}");
+        let workdir = study_of(&format!("{PAIR}expect = [{latency}, {throughput}]"));
+        let said = String::from_utf8(expect(0, &workdir, "saturate", "--messages 10000").stdout).unwrap();
+        let answer = json(&workdir, "saturation.json");
+        let low = answer["within_expectations"]["low"].as_f64().unwrap();
+        assert!(loads.contains(&low) && answer["load"].as_f64() > Some(0.95), "{answer}");
+        assert!(said.contains("the scenario's expectations") && said.contains("and must be at"), "{said}");
+    }
+}
+
+#[test]
+fn and_the_most_requests() {
+    let scenario = r#"topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 2 }
+        links = { bandwidth = "400Gbps", latency = { endpoint = "50ns" } }
+        router = { delay = "300ns", buffer = "8MiB" }
+        host.flops = 2.5e14
+        traffic = [{ kind = "inference", layers = 4, hidden = 4096, requests = 300, rate = 9, prompt = 256, output = 2 }]
+        expect = [{ figure = "traffic.0.time_to_first_token_ps.mean", at_most = "4ms" }]"#;
+    let workdir = study_of(scenario);
+    expect(0, &workdir, "saturate", "");
+    let answer = json(&workdir, "saturation.json");
+    let wait = |bound: &str| {
+        let mut curve = answer["curve"].as_array().unwrap().iter();
+        let run = curve.find(|run| run["rate"] == answer["within_expectations"][bound]).unwrap();
+        (run["rate"].as_f64().unwrap(), run["time_to_first_token_ps"]["mean"].as_f64().unwrap())
+    };
+    let [low, high] = ["low", "high"].map(wait);
+    assert!(low.1 <= 4e9 && high.1 > 4e9 && low.0 > 0.97 * high.0, "{answer}");
 }
 
 #[test]
