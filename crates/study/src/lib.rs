@@ -7,6 +7,7 @@
 // Some helpers serve only `saturate`. The full build still finds what nothing uses.
 #![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]
 
+mod algorithms;
 mod axis;
 mod backlog;
 mod beginnings;

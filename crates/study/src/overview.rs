@@ -1,14 +1,15 @@
 //! The main columns of a sweep's table, lined up for a terminal.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 
 use serde_json::Value;
 
-use super::formats;
 use super::plan::{Plan, SEED};
-use super::status::{DONE, UNMET};
+use super::status::{DONE, Status, UNMET};
 use super::summary::INTERVAL;
 use super::table::Table;
+use super::{algorithms, formats};
 use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
 
@@ -37,6 +38,8 @@ const OF_JOBS: &[Column] = &[
 ];
 /// Only so many of the first entries are looked at.
 const MOST_ENTRIES: usize = 8;
+/// The code of the warning that a job needs more than `host.memory`.
+const OUT_OF_MEMORY: &str = "out_of_memory";
 const PRICE: Column = ("price", "network.inventory.price", 1.0, 0);
 const COUNTS: [Column; 4] = [
     ("lost messages", "network.messages.failed", 1.0, 0),
@@ -51,6 +54,7 @@ pub(super) fn render(table: &Table, plan: &Plan) -> String {
         Some(_) => by_point(&table.summary(plan), plan, !notes.is_empty()),
         None => by_run(table, plan, !notes.is_empty()),
     });
+    let notes = [comparison_notes(table, plan), notes].concat();
     let failed = table.rows.len() - table.count(DONE);
     if failed > 0 || !notes.is_empty() {
         lines.push(String::new());
@@ -143,6 +147,22 @@ fn align(columns: &[Vec<String>]) -> Vec<String> {
         lines.iter_mut().zip(column).for_each(|(line, cell)| *line += &format!("  {cell:>width$}"));
     }
     lines.iter().map(|line| line.trim_end().to_owned()).collect()
+}
+
+/// What makes some rows unfit to compare with the others, though their runs completed.
+fn comparison_notes(table: &Table, plan: &Plan) -> Vec<String> {
+    let results = plan.points.iter().zip(&table.statuses).filter_map(|(point, status)| match status {
+        Status::Published(result, _) => Some((point.label.as_str(), result)),
+        _ => None,
+    });
+    let is_meant = plan.keys.iter().any(|key| key.split('.').any(|part| part == "algorithm"));
+    let mut notes = if is_meant { Vec::new() } else { algorithms::warnings(results) };
+    let too_large =
+        table.statuses.iter().filter(|it| it.warnings().iter().any(|warning| warning.code == OUT_OF_MEMORY));
+    notes.extend(NonZero::new(too_large.count()).map(|count| {
+        format!("In {count} of the runs a job does not fit a GPU's memory, so no real machine could run it. Those are marked {OUT_OF_MEMORY}.")
+    }));
+    notes
 }
 
 /// For each code, and each key with a doubtful value, what the first run that has it says. The files have the text of every run.

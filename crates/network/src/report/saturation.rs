@@ -65,7 +65,7 @@ impl Growth {
             None => format!("Lower `traffic.{}.load` to measure them.", entry.0),
         };
         format!(
-            "Queues grew for as long as the load lasted: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
+            "Queues grew throughout the measuring window: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
         )
     }
 }
@@ -116,7 +116,7 @@ impl Traffic<'_> {
         Some(Growth {
             entry,
             verdict: verdict(readings, Chance::of_mean(sources, lost.max(load.gap * load.burstiness))),
-            sign: format!("{:.0}% of the load of {entry:?} was carried", 100.0 * carried),
+            sign: format!("only {:.0}% of the load of {entry:?} was carried", 100.0 * carried),
         })
     }
 
@@ -209,16 +209,5 @@ impl Traffic<'_> {
 }
 
 fn verdict(readings @ [first, .., last]: [Reading; 3], chance: Chance) -> Verdict {
-    let verdict = if last.wait > LEAST_RATIO * first.wait {
-        judge(&readings, chance, TOLERANCE)
-    } else {
-        Verdict::Carried
-    };
-    if std::env::var_os("VERDICTS").is_some() {
-        eprintln!(
-            "{readings:.0?} {chance:.0?} walked {:.0} {verdict:?}",
-            (last.wait - first.wait) / (last.age.sqrt() - first.age.sqrt())
-        );
-    }
-    verdict
+    if last.wait > LEAST_RATIO * first.wait { judge(&readings, chance, TOLERANCE) } else { Verdict::Carried }
 }

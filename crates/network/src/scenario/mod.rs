@@ -438,7 +438,8 @@ pub struct Output {
     /// Latencies count the messages created in this window, and `accepted_load` what is delivered in it. With
     /// `"steady"`, each run finds its own, after the warm-up and before the drain. A `from` that is left out is 0, and a
     /// `to` the last delivery. Default: `"steady"` if all the traffic is long streams that last throughout that
-    /// window, and otherwise from when the first traffic begins to the last delivery.
+    /// window, widened to take in every fault and change of circuits; and otherwise from
+    /// when the first traffic begins to the last delivery.
     pub measure: Option<Measure>,
     /// The step of the time series. Default: `"10us"`.
     pub sample_every: Option<Time>,
