@@ -34,6 +34,7 @@ impl Study {
 
     /// `goal` is what the search within the scenario's expectations has found, if it has any.
     pub fn conclude(&self, mut answer: Value, goal: Option<Value>, finding: &str) -> Result<(), Failure> {
+        answer["finding"] = finding.into();
         if let Some(goal) = goal {
             answer["within_expectations"] = goal;
         }

@@ -55,7 +55,7 @@ impl Chance {
     /// For the mean wait of so many `queues`, each of which walks in such `step`s.
     pub fn of_mean(queues: f64, step: f64) -> Self {
         let noise = MARGIN * (step / queues).sqrt();
-        Self { noise, reach: MARGIN * step.sqrt() + noise }
+        Self { noise, reach: MARGIN * Self::even(step).reach + noise }
     }
 
     /// For their longest wait. The highest of n normal draws is about the square root of 2 ln n.

@@ -5,6 +5,7 @@
 
 use warpsim_model::{Time, Warning};
 
+use super::bottleneck::FULL;
 use super::overload::Verdict;
 use super::saturation::{Growth, TOLERANCE};
 use super::totals::{Messages, Totals};
@@ -167,7 +168,8 @@ impl<'a> Stream<'a> {
         Some(near_the_limit(entry, &sign, network))
     }
 
-    /// The busiest link, if it was full to within chance, and this stream is short, could fill it alone, and has queued.
+    /// The busiest link, if it was full to within chance, and this stream is short and could fill it alone. Beside other traffic, which
+    /// may be what filled it, the stream must have queued too.
     fn link_at_its_limit(&self) -> Option<String> {
         let &Self { load, messages, totals, network, .. } = self;
         let link = totals.bottleneck.busiest?;
@@ -177,10 +179,10 @@ impl<'a> Stream<'a> {
         let is_full = |sending: Time, time: f64| sending.0 as f64 > time - DEVIATIONS * (time * step).sqrt();
         let wait = (messages.latency.max() - messages.latency.min().min(network.round_trip().0 / 2)) as f64;
         (load.length < TOO_FEW_TO_TELL * step
-            && is_full(link.in_window, window.0 as f64)
+            && is_full(link.in_window, FULL * window.0 as f64)
             && is_full(link.in_all, load.length)
             && f64::from(load.sources) * wire_time >= load.gap
-            && DEVIATIONS * wait > (load.length * step).sqrt())
+            && (totals.entries.len() == 1 || DEVIATIONS * wait > (load.length * step).sqrt()))
         .then(|| link.name.text(network))
     }
 
