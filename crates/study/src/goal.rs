@@ -39,20 +39,3 @@ pub(super) fn search(
         }
     }
 }
-
-/// A sentence on the `within_expectations` of an `answer`, if it has that.
-pub(super) fn finding(answer: &Value) -> Option<String> {
-    let goal = answer.get("within_expectations")?;
-    let (what, low, high) =
-        (if answer["rate"].is_null() { "load" } else { "rate" }, &goal["low"], &goal["high"]);
-    let unmet = Vec::from_iter(goal["unmet"].as_array()?.iter().filter_map(Value::as_str)).join("; ");
-    Some(match (low.as_f64()? > 0.0, unmet.is_empty()) {
-        (true, true) => format!("It meets the scenario's expectations all the way up to a {what} of {low}."),
-        (true, false) => {
-            format!("It meets the scenario's expectations only up to a {what} of {low}. At {high}, {unmet}.")
-        }
-        (false, _) => {
-            format!("No {what} that was tried meets the scenario's expectations. At {high}, {unmet}.")
-        }
-    })
-}

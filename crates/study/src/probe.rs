@@ -421,7 +421,8 @@ impl<'a> Stream<'a> {
             // A run that is not stretched ends in a guess. Chance tips that now and then, so each further guess would lower the answer.
             let chance = match stop == stops[3] && stretch == 1 {
                 true => Chance::even(self.step / load),
-                false => Chance::of_mean(self.sources, self.step / load),
+                // The sources may all share one queue.
+                false => Chance::of_mean(1.0, self.step / load),
             };
             backlog.is_in_doubt = judge(&[was, reading], chance, 0.0) == Verdict::Overloaded;
             if backlog.is_in_doubt && gain > backlog.chance([was_backlog, sent - delivered]) {

@@ -55,13 +55,30 @@ pub(super) fn show_answer(out: &Path, json: bool, mut answer: Value, finding: &s
     answer["type"] = "saturation".into();
     let notes = answer["notes"].as_array().into_iter().flatten().filter_map(Value::as_str);
     let notes = String::from_iter(notes.map(|note| format!("note: {note}\n")));
-    let goal = super::goal::finding(&answer).map_or(String::new(), |goal| goal + "\n");
+    let goal = goal_finding(&answer).map_or(String::new(), |goal| goal + "\n");
     let file = warpsim_store::held::name_of(&out.join(FILE));
     print(&if json {
         answer.to_string()
     } else {
         format!("\n{finding}\n{goal}{notes}The curve is in {}", file.display())
     });
+}
+
+/// A sentence on the `within_expectations` of an `answer`, if it has that.
+fn goal_finding(answer: &Value) -> Option<String> {
+    let goal = answer.get("within_expectations")?;
+    let (what, low, high) =
+        (if answer["rate"].is_null() { "load" } else { "rate" }, &goal["low"], &goal["high"]);
+    let unmet = Vec::from_iter(goal["unmet"].as_array()?.iter().filter_map(Value::as_str)).join("; ");
+    Some(match (low.as_f64()? > 0.0, unmet.is_empty()) {
+        (true, true) => format!("It meets the scenario's expectations all the way up to a {what} of {low}."),
+        (true, false) => {
+            format!("It meets the scenario's expectations only up to a {what} of {low}. At {high}, {unmet}.")
+        }
+        (false, _) => {
+            format!("No {what} that was tried meets the scenario's expectations. At {high}, {unmet}.")
+        }
+    })
 }
 
 /// To three significant digits, since people read loads and copy them.

@@ -39,8 +39,10 @@ impl Tail {
         // At the very limit, chance adds about a third of the error to a single flow's wait in such a run.
         let tolerance = if are_few_near_their_limit { self.error / 3.0 } else { self.error };
         let chance = Chance::of_longest(self.sources, self.step);
-        match judge(readings, if is_last { Chance::NONE } else { Chance { noise: 0.0, ..chance } }, tolerance)
-        {
+        let chance = if is_last { Chance::NONE } else { Chance { noise: 0.0, ..chance } };
+        // An overload has grown from the start. A flow that a timeout has stalled in one of the runs has not.
+        let from_the_start = judge(&[&self.readings[..1], readings].concat(), chance, tolerance);
+        match judge(readings, chance, tolerance).min(from_the_start.max(Verdict::Undecided)) {
             Verdict::Overloaded if runs >= 3 => Verdict::Overloaded,
             _ if is_last => Verdict::Carried,
             Verdict::Carried if !are_few_near_their_limit => Verdict::Carried,
@@ -64,5 +66,10 @@ mod tests {
     fn queues_that_are_still_filling_at_nine_tenths_of_the_limit_are_no_overload() {
         assert_eq!(verdict(360.0, [177.0, 240.0, 326.0]), Some(Verdict::Undecided));
         assert_eq!(verdict(313.0, [218.0, 349.0, 568.0]), Some(Verdict::Overloaded));
+    }
+
+    #[test]
+    fn nor_is_a_flow_that_a_timeout_stalls_from_the_second_run_on() {
+        assert_eq!(verdict(847.0, [55.0, 1977.0, 3456.0]), Some(Verdict::Undecided));
     }
 }

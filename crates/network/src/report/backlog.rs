@@ -99,7 +99,7 @@ fn ages(period: &Range<Time>, slices: Range<u64>) -> Range<Time> {
     edge(slices.start)..edge(slices.end)
 }
 
-/// Reads the `wait` of each slice that has one. The queues of a load that is carried empty again and again, so the last reading
+/// Reads the `wait` as each slice ends, if it has one. The queues of a load that is carried empty again and again, so the last reading
 /// is the least of its stage. The others are means. It is `None` if over half of a stage has no wait.
 pub fn read(period: &Range<Time>, wait: impl Fn(Range<Time>) -> Option<f64>) -> Option<[Reading; 3]> {
     let slice = (period.end - period.start).0 as f64 / SLICES as f64;
@@ -107,7 +107,9 @@ pub fn read(period: &Range<Time>, wait: impl Fn(Range<Time>) -> Option<f64>) -> 
         let waits = Vec::from_iter(slices.clone().filter_map(|nth| wait(ages(period, nth..nth + 1))));
         let (age, wait) = match slices.end {
             SLICES => (slices.start as f64 + 1.0, waits.iter().copied().fold(f64::MAX, f64::min)),
-            _ => ((slices.start + slices.end) as f64 / 2.0, waits.iter().sum::<f64>() / waits.len() as f64),
+            _ => {
+                ((slices.start + 1 + slices.end) as f64 / 2.0, waits.iter().sum::<f64>() / waits.len() as f64)
+            }
         };
         (2 * waits.len() >= slices.count()).then_some(Reading { age: age * slice, wait })
     });

@@ -5,7 +5,6 @@
 
 use warpsim_model::{Bandwidth, Cell, Output, Table, TableId, Time};
 
-use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::link_layer::link;
 
@@ -16,7 +15,7 @@ fn length<S>(network: &Network, output: &Output<S>) -> Option<Time> {
 }
 
 /// What is recorded for links of this bandwidth that sent so many bytes in the window.
-pub fn utilisation(bandwidth: Bandwidth, bytes: u64, network: &Network, output: &Output<Tally>) -> Cell {
+pub fn utilisation<S>(bandwidth: Bandwidth, bytes: u64, network: &Network, output: &Output<S>) -> Cell {
     let share_of = |time| link::utilisation(bytes, bandwidth.0.into(), time);
     length(network, output).map_or_else(|| share_of(Time(1)), |length| share_of(length).min(1.0)).into()
 }
@@ -29,11 +28,11 @@ pub fn of_area<S>(area: f64, network: &Network, output: &Output<S>) -> Option<f6
 
 /// With no `to`, acknowledgements and lost packets that follow the last delivery are counted too. So it matters
 /// that a share is capped.
-pub fn publish(tables: &[Table], network: &Network, output: &mut Output<Totals>) {
+pub fn publish<S>(tables: &[Table], last_delivery: Time, network: &Network, output: &mut Output<S>) {
     if length(network, output).is_some() {
         return;
     }
-    let length = network.recording.window.length(output.statistics.last_delivery).0 as f64;
+    let length = network.recording.window.length(last_delivery).0 as f64;
     for (id, table) in tables.iter().enumerate() {
         for (position, column) in table.columns.iter().enumerate() {
             match column.name {

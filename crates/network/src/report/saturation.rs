@@ -113,9 +113,15 @@ impl Traffic<'_> {
         let later = period.start + Time((period.end - period.start).0 / 2)..period.end;
         let gain = backlog.under_way(later.end) - backlog.under_way(later.start);
         let carried = (1.0 - gain / backlog.created(&later).messages as f64).min(1.0);
+        let chance = Chance::of_mean(sources, lost.max(load.gap * load.burstiness));
+        // An overload may gather pace as congestion spreads, so it is enough that the later growth is beyond chance.
+        let has_gathered_pace = judge(&readings[1..], chance, TOLERANCE) == Verdict::Overloaded;
         Some(Growth {
             entry,
-            verdict: verdict(readings, Chance::of_mean(sources, lost.max(load.gap * load.burstiness))),
+            verdict: verdict(
+                readings,
+                if has_gathered_pace { Chance { reach: chance.noise, ..chance } } else { chance },
+            ),
             sign: format!("only {:.0}% of the load of {entry:?} was carried", 100.0 * carried),
         })
     }

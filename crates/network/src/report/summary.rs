@@ -19,7 +19,7 @@ use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     output.statistics.audit.check(network);
-    means::publish(&tables::tables(network), network, output);
+    means::publish(&tables::tables(network), output.statistics.last_delivery, network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);
     tables::record_outages(end, network, output);
