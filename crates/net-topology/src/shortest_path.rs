@@ -18,9 +18,25 @@ pub fn links(
     topology: &dyn Topology,
     placement: &Placement,
 ) -> Option<Vec<LinkKind>> {
-    let [first, last] = [from, to].map(|end| placement.attachment(end, 0, topology).2);
-    let mut path = vec![first];
-    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
+    links_onward(
+        vec![placement.attachment(from, 0, topology).2],
+        placement.home(from).0,
+        to,
+        topology,
+        placement,
+    )
+}
+
+/// The same for a `path` that has come as far as a router.
+pub fn links_onward(
+    mut path: Vec<LinkKind>,
+    at: RouterId,
+    to: EndpointId,
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> Option<Vec<LinkKind>> {
+    let last = placement.attachment(to, 0, topology).2;
+    let mut trip = Trip { at, to: placement.home(to).0, salt: 0 };
     while trip.at != trip.to {
         if path.len() == MOST_TABLES && topology.table_bytes() > 0 {
             path.extend(search(trip, topology)?);

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read, Seek, Take};
+use std::io::{self, BufRead, BufReader, Read, Seek, Take};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use flate2::bufread::MultiGzDecoder;
 use warpsim_model::{Inputs, Invalid, SharedBytes, TextPieces};
 use warpsim_runtime::CompiledFiles;
 
@@ -20,6 +21,9 @@ pub const DOUBTFUL: &str = "doubtful_value";
 const MOST_BEYOND_SIZE: u64 = 16 << 20;
 /// A job holds no larger trace, whether that is one file of text or many binary ones. It has only its hash and its path.
 const LARGEST_HELD: u64 = 256 << 20;
+/// A small file can unpack to more than any memory, so one that is read whole may have only so much.
+const LARGEST_UNPACKED: u64 = 1 << 30;
+const GZIP: [u8; 2] = [0x1f, 0x8b];
 
 /// A file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
 struct NamedFile(Take<File>);
@@ -44,10 +48,10 @@ impl NamedFile {
         self.0.get_mut().rewind()
     }
 
-    fn read_all(mut self) -> io::Result<Vec<u8>> {
+    fn read_all(self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         bytes.try_reserve_exact(self.0.get_ref().metadata()?.len() as usize)?;
-        self.read_to_end(&mut bytes).map(|_| bytes)
+        Contents::of(self, LARGEST_UNPACKED)?.read_to_end(&mut bytes).map(|_| bytes)
     }
 }
 
@@ -60,8 +64,49 @@ impl Read for NamedFile {
     }
 }
 
-fn size_of_file(path: &Path) -> io::Result<usize> {
-    Ok(std::fs::metadata(path)?.len() as usize)
+/// What a file holds, whether or not it is gzipped.
+enum Contents<R> {
+    Plain(BufReader<R>),
+    Gzipped(Take<MultiGzDecoder<BufReader<R>>>),
+}
+
+impl<R: Read> Contents<R> {
+    /// It may unpack to less than `limit` bytes.
+    fn of(file: R, limit: u64) -> io::Result<Self> {
+        let mut file = BufReader::new(file);
+        Ok(match file.fill_buf()?.starts_with(&GZIP) {
+            true => Self::Gzipped(MultiGzDecoder::new(file).take(limit)),
+            false => Self::Plain(file),
+        })
+    }
+}
+
+impl<R: Read> Read for Contents<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Plain(file) => file.read(buffer),
+            Self::Gzipped(file) if file.limit() == 0 => Err(io::Error::other(format!(
+                "it unpacks to {} GiB or more, so gunzip it first",
+                LARGEST_UNPACKED >> 30
+            ))),
+            Self::Gzipped(file) => file.read(buffer).map_err(|error| match error.raw_os_error() {
+                None => io::Error::other(format!("its gzip data is damaged or cut short: {error}")),
+                Some(_) => error,
+            }),
+        }
+    }
+}
+
+/// The size of what a file holds, as far as that is needed to tell whether it can be [held](LARGEST_HELD).
+fn size_of_contents(path: &Path) -> io::Result<u64> {
+    let found = std::fs::metadata(path)?;
+    // A pipe can be read only once.
+    match found.is_file().then(|| Contents::of(NamedFile::open(path)?, u64::MAX)).transpose()? {
+        Some(gzipped @ Contents::Gzipped(_)) => {
+            io::copy(&mut gzipped.take(LARGEST_HELD + 1), &mut io::sink())
+        }
+        _ => Ok(found.len()),
+    }
 }
 
 fn read_file(path: &Path) -> io::Result<Vec<u8>> {
@@ -70,8 +115,9 @@ fn read_file(path: &Path) -> io::Result<Vec<u8>> {
 
 pub fn read_text(path: &Path) -> io::Result<String> {
     let mut text = String::new();
-    text.try_reserve_exact(size_of_file(path)?)?;
-    Decoded::new(NamedFile::open(path)?).try_for_each(|piece| piece.map(|piece| text += &piece))?;
+    text.try_reserve_exact(std::fs::metadata(path)?.len() as usize)?;
+    Decoded::new(Contents::of(NamedFile::open(path)?, LARGEST_UNPACKED)?)
+        .try_for_each(|piece| piece.map(|piece| text += &piece))?;
     Ok(text)
 }
 
@@ -113,7 +159,7 @@ impl Files {
     /// character with that number.
     fn add_binary(&mut self, path: &str) -> io::Result<()> {
         let file = self.find(path)?;
-        self.binary.1 += size_of_file(&file)? as u64;
+        self.binary.1 += size_of_contents(&file)?;
         self.binary.0.push(path.to_owned());
         if self.binary.1 <= LARGEST_HELD {
             let text = read_file(&file)?.into_iter().map(char::from).collect();
@@ -165,7 +211,8 @@ fn describe(all: &blake3::Hasher) -> String {
 
 fn describe_text(file: impl Read) -> io::Result<String> {
     let mut all = blake3::Hasher::new();
-    Decoded::new(file).try_for_each(|piece| piece.map(|piece| _ = all.update(piece.as_bytes())))?;
+    Decoded::new(Contents::of(file, u64::MAX)?)
+        .try_for_each(|piece| piece.map(|piece| _ = all.update(piece.as_bytes())))?;
     Ok(describe(&all))
 }
 
@@ -176,7 +223,9 @@ fn bytes_of(held: &str) -> Vec<u8> {
 /// Whether a file is the one that a job of any release has `stored`: as text, as bytes, or if it `is_large` as the hash of either.
 pub(super) fn is_stored_as(file: &Path, stored: &str, is_large: bool) -> io::Result<bool> {
     if is_large {
-        return Ok(describe(blake3::Hasher::new().update_reader(NamedFile::open(file)?)?) == stored
+        return Ok(describe(
+            blake3::Hasher::new().update_reader(Contents::of(NamedFile::open(file)?, u64::MAX)?)?,
+        ) == stored
             || describe_text(NamedFile::open(file)?)? == stored);
     }
     // 0.1.0 kept a text's byte order mark and line ends.
@@ -200,7 +249,7 @@ impl Inputs for Files {
     }
 
     fn read_in_pieces(&mut self, path: &str) -> io::Result<TextPieces<'_>> {
-        if self.find(path).and_then(|file| size_of_file(&file)).is_ok_and(|size| size as u64 > LARGEST_HELD) {
+        if self.find(path).and_then(|file| size_of_contents(&file)).is_ok_and(|size| size > LARGEST_HELD) {
             self.note_as_large(path)?;
         }
         let Some(place) = self.large.get(path) else {
@@ -215,7 +264,7 @@ impl Inputs for Files {
             self.note_hash(path, found)?;
             file.rewind()?;
         }
-        let mut pieces = Decoded::new(file);
+        let mut pieces = Decoded::new(Contents::of(file, u64::MAX)?);
         let (path, mut all) = (path.to_owned(), Some(blake3::Hasher::new()));
         Ok(Box::new(std::iter::from_fn(move || {
             let Some(piece) = pieces.next() else {

@@ -1,6 +1,5 @@
 //! The numbers in a table's cells, as programs and spreadsheets write them.
 
-use std::borrow::Cow;
 use std::str::FromStr;
 
 use warpsim_model::{Bandwidth, Bytes, Time};
@@ -16,24 +15,9 @@ pub fn is_bare(cell: &str) -> bool {
     cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
-/// The cell with a point for any decimal comma. In a table that `doubts_points`, a point may part thousands too.
-pub fn with_point(cell: &str, doubts_points: bool) -> Result<Cow<'_, str>, String> {
-    let digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
-    let (whole, rest) = cell.split_at(digits(cell));
-    let is_doubtful = rest.starts_with(',') || doubts_points && rest.starts_with('.');
-    if !is_doubtful {
-        return Ok(cell.into());
-    }
-    let (fraction, after) = rest[1..].split_at(digits(&rest[1..]));
-    let may_be_thousands = (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3;
-    if may_be_thousands && !after.starts_with(['e', 'E']) {
-        let advice = "write no mark between thousands, and more or fewer than three decimals";
-        return Err(format!(
-            "in `{cell:.40}`, the `{}` may part thousands or decimals: {advice}",
-            &rest[..1]
-        ));
-    }
-    Ok(format!("{whole}.{fraction}{after}").into())
+/// Whether it is a number whose amount depends on a unit that it does not have.
+pub fn lacks_a_unit(cell: &str) -> bool {
+    cell.ends_with(|c: char| c.is_ascii_digit() || c == '.') && cell.parse() != Ok(0.0)
 }
 
 /// A whole number, which may be written as `12.0` or `1e6`.

@@ -45,6 +45,16 @@ impl Column {
         words(text).iter().any(|word| self.names.iter().any(|name| name.eq_ignore_ascii_case(word)))
     }
 
+    /// Whether a cell is the name of a column such as `unit` or `Size Unit`.
+    pub fn has_its_units_in(&self, cell: &str) -> bool {
+        let is_unit = |word: &str| word.to_lowercase().trim_end_matches('s') == "unit";
+        match words(cell)[..] {
+            [unit] => is_unit(unit),
+            [name, unit] => is_unit(unit) && self.is_among_the_words_of(name),
+            _ => false,
+        }
+    }
+
     /// Whether a cell that does not name it may still mean it, as `mean_latency` and `rtt_us` may.
     pub fn is_suggested_by(&self, cell: &str) -> bool {
         let (words, lower) = (words(cell), cell.to_lowercase());
@@ -81,7 +91,7 @@ impl Column {
 }
 
 /// Parts `srcRank`, `node_1` and `Size (KiB)` into two words each.
-pub fn words(cell: &str) -> Vec<&str> {
+fn words(cell: &str) -> Vec<&str> {
     let mut words = Vec::new();
     for mut run in cell.split(|c: char| !c.is_alphanumeric()).filter(|run| !run.is_empty()) {
         let is_seam = |run: &str, place: usize, c: char| {
@@ -123,6 +133,12 @@ impl<const N: usize> Heading<N> {
 
     pub fn unit(&self, column: usize) -> Option<u64> {
         self.columns[column]?.1.unit()
+    }
+
+    /// The same for a column of sizes, whose name may be its unit.
+    pub fn unit_of_sizes(&self, column: usize) -> Option<u64> {
+        let says_bytes = self.cells[self.columns[column]?.0].to_lowercase().contains("bytes");
+        self.unit(column).or((says_bytes && self.unknown_unit(column).is_none()).then_some(1))
     }
 
     /// The cell that names this column with a unit that is not known, if one does.

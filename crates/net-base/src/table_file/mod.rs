@@ -1,6 +1,8 @@
 //! The one reader of tables: lists of messages, edge lists, distributions of sizes and lists of endpoints.
 //! `docs/importing.md` says what it accepts.
 //!
+//! Only the heading says what a column is, and what unit it has. Titles and comments are never read.
+//!
 //! ```text
 //!  Cabling of hall 2          a title
 //!  from;to;speed (Gb/s)       the heading, which may also follow a `#`
@@ -10,17 +12,17 @@
 pub mod cell;
 mod comments;
 mod heading;
+mod marks;
 mod rows;
-mod spacing;
-pub mod unit_hints;
 
 pub use self::heading::{Column, Heading, Naming};
+pub use self::marks::Marks;
 use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
-use self::spacing::Spacing;
-use self::unit_hints::Hint;
 use crate::text_file::{Flaw, at};
 
+/// Of the columns that are not used.
+const MOST_NAMED: usize = 20;
 const RENAME: &str = "rename the columns, or take out the line";
 
 pub struct Table<'t, const N: usize> {
@@ -61,16 +63,22 @@ impl<'t, const N: usize> Table<'t, N> {
             let first = above.get(titles).or(above.first());
             heading = comments::heading_above(text, first, columns)?;
             above.truncate(if heading.is_some() && titles == above.len() { 0 } else { titles });
-            if let Some(last) = above.last() {
-                rows.skip_to(last.line);
+            for _ in &above {
                 rows.next()?;
             }
         }
         if let Some(heading) = &heading {
             rows.free_text = heading.others().filter(|place| place + 1 < heading.cells.len()).collect();
+            rows.width = heading.cells.len();
             let written = text.lines().nth(heading.line as usize - 1).unwrap_or_default();
-            rows.spacing = Spacing::under(heading, written, columns, has_blanks);
+            let has_only_names =
+                heading.is_comment && !written.trim_start_matches(['#', ' ']).contains([':', '#']);
+            rows.commented_heading = has_only_names.then_some(heading.line);
         }
+        // Spreadsheets name their separator so.
+        let has_words =
+            |title: &&Title| title.cells[0] != "sep=" && title.cells.concat().contains(char::is_alphabetic);
+        rows.remark = above.iter().find(has_words).map(|title| title.line).or(rows.remark);
         let table = Self { heading, titles: above, rows };
         table.layout().check(text, 0, columns)?;
         Ok(table)
@@ -112,37 +120,53 @@ impl<'t, const N: usize> Table<'t, N> {
         unknown.map_or(Ok(()), |cell| Err(at(heading.line, fix)(format!("`{cell:.40}` has no known unit"))))
     }
 
-    /// The titles, comments and heading with which its `text` begins.
-    pub fn lines_above(&self, text: &'t str) -> impl Iterator<Item = (u32, &'t str)> {
-        let last = self.heading.as_ref().map(|it| it.line).max(self.titles.last().map(|it| it.line));
-        (1..)
-            .zip(text.lines().map(str::trim))
-            .filter(|(_, text)| text.contains(char::is_alphanumeric))
-            .take_while(move |&(line, text)| text.starts_with('#') || Some(line) <= last)
-    }
-
-    /// What may give a column's unit, apart from its name.
-    pub fn unit_hint(&self, text: &'t str, column: &Column) -> Option<Hint> {
-        let stated = self.lines_above(text).find_map(|line| unit_hints::in_text(line, column));
-        stated.or_else(|| self.unit_hint_within(text, column))
-    }
-
-    /// The same in a column of units, or in the comment of the first row.
-    pub fn unit_hint_within(&self, text: &'t str, column: &Column) -> Option<Hint> {
-        self.heading.as_ref().and_then(|heading| unit_hints::in_heading(heading, column)).or_else(|| {
-            let above = self.lines_above(text).last().map_or(0, |(line, _)| line as usize);
-            let mut lines = (1..).zip(text.lines()).skip(above);
-            unit_hints::beside_row(lines.find(|(_, text)| text.contains(char::is_alphanumeric))?, column)
+    /// Refuses a heading that has a column of units for one whose numbers have none.
+    pub fn check_columns_of_units(&self, column: &Column, fix: &str) -> Result<(), Flaw> {
+        let Some(heading) = &self.heading else { return Ok(()) };
+        let name = heading.cells.iter().find(|name| column.has_its_units_in(name));
+        name.map_or(Ok(()), |name| {
+            Err(at(heading.line, fix)(format!("units are not read from the column `{name:.40}`")))
         })
     }
 
-    /// Whether a point may part thousands: semicolons part the cells, or one that is read has a decimal comma.
-    pub fn doubts_points(&self) -> bool {
-        self.rows.separator == b';' || self.rows.have_a_decimal_comma(&self.places())
+    /// A warning that names the heading's other columns, but for those that the reader `uses` all the same.
+    pub fn unused(&self, uses: impl Fn(usize) -> bool) -> Option<Flaw> {
+        let heading = self.heading.as_ref()?;
+        let name = |place: usize| match &*heading.cells[place] {
+            // Data frames number their rows so.
+            "" if place == 0 => None,
+            "" => Some(format!("number {}", place + 1)),
+            name => Some(format!("`{:.40}`", name.escape_debug().to_string())),
+        };
+        let names = Vec::from_iter(heading.others().filter(|&place| !uses(place)).filter_map(name));
+        let problem = match &names[..] {
+            [] => return None,
+            [name] => format!("the column {name} is not used"),
+            _ if names.len() <= MOST_NAMED => format!("the columns {} are not used", names.join(", ")),
+            _ => format!(
+                "the columns {} and {} more are not used",
+                names[..MOST_NAMED].join(", "),
+                names.len() - MOST_NAMED
+            ),
+        };
+        Some(at(heading.line, "every row counts whatever they say, so take out any row that should not")(
+            problem,
+        ))
     }
 
-    /// The same for a whole number, which has no use for decimals. Spreadsheets of any language part cells by tabs.
-    pub fn doubts_points_in_counts(&self) -> bool {
-        self.rows.separator == b'\t' || self.doubts_points()
+    pub fn marks(&self) -> Marks {
+        self.rows.marks(&self.places())
     }
+
+    /// Those of a whole number, which has no use for decimals. Spreadsheets of any language part cells by tabs.
+    pub fn marks_of_counts(&self, marks: Marks) -> Marks {
+        if marks == Marks::Plain && self.rows.separator == b'\t' { Marks::Doubtful } else { marks }
+    }
+}
+
+/// Why a number on this `line` that [lacks a unit](cell::lacks_a_unit) is refused in a file that has a [remark](Rows::remark).
+pub fn undeclared(what: &str, line: u32, remark: u32, fix: &str) -> Flaw {
+    at(line, fix)(format!(
+        "its {what} has no unit, and the words in line {remark}, which are not read, may give one"
+    ))
 }

@@ -4,7 +4,7 @@ use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use smallvec::SmallVec;
 
 use super::cell;
-use super::spacing::{CellKinds, Spacing};
+use super::marks::{Evidence, Marks};
 use crate::text_file::{Flaw, at};
 
 /// A table's separator and its heading are looked for in so many rows.
@@ -57,7 +57,12 @@ pub struct Rows<'t> {
     pub separator: u8,
     /// The columns of remarks, in which a `#` begins no comment.
     pub free_text: Vec<usize>,
-    pub spacing: Spacing,
+    /// How many cells the heading has. Blanks can't show an empty cell, so a row that they part must have as many.
+    pub width: usize,
+    /// The line of a heading that is a comment.
+    pub commented_heading: Option<u32>,
+    /// The first line so far that has words in a title or a comment. They are never read, and may say anything.
+    pub remark: Option<u32>,
     /// For the separator, and for blanks.
     readers: [Reader; 2],
     /// The last row's cells, one after another, and where each ends.
@@ -66,18 +71,6 @@ pub struct Rows<'t> {
 }
 
 impl<'t> Rows<'t> {
-    /// Those of the rows below a `line` that have this `width`.
-    fn kinds_below(mut self, line: u32, width: usize) -> CellKinds {
-        let mut kinds = CellKinds::default();
-        self.skip_to(line + 1);
-        while let Ok(Some(row)) = self.next() {
-            if row.width() == width {
-                kinds.extend(row.cells.iter().map(|it| cell::is_bare(it)).enumerate());
-            }
-        }
-        kinds
-    }
-
     pub fn new(text: &'t str) -> Self {
         Self::parted_by(separator_of(text), text)
     }
@@ -87,7 +80,7 @@ impl<'t> Rows<'t> {
         Rows {
             line: lines_before,
             free_text: self.free_text.clone(),
-            spacing: self.spacing.clone(),
+            width: self.width,
             ..Rows::parted_by(self.separator, text)
         }
     }
@@ -102,27 +95,23 @@ impl<'t> Rows<'t> {
             line: 0,
             separator,
             free_text,
-            spacing: Spacing::default(),
+            width: 0,
+            commented_heading: None,
+            remark: None,
             readers,
             bytes: Vec::new(),
             ends,
         }
     }
 
-    /// Whether any row that is left has one at one of these places.
-    pub fn have_a_decimal_comma(&self, places: &[Option<usize>]) -> bool {
-        if !self.text.contains(if self.separator == b',' { '"' } else { ',' }) {
-            return false;
-        }
-        let has_one =
-            |cell: &str| cell.split_once(',').is_some_and(|(whole, _)| whole.parse::<f64>().is_ok());
+    /// Those that the rows which are left have at these places.
+    pub fn marks(&self, places: &[Option<usize>]) -> Marks {
+        let mut evidence = Evidence::default();
         let mut rows = Rows { lines: self.lines.clone(), ..self.continued(self.text, self.line) };
         while let Ok(Some(row)) = rows.next() {
-            if places.iter().any(|&place| has_one(row.cell(place))) {
-                return true;
-            }
+            places.iter().for_each(|&place| evidence.note(row.cell(place)));
         }
-        false
+        evidence.marks(self.separator == b';')
     }
 
     /// Passes over all lines before this one.
@@ -139,6 +128,10 @@ impl<'t> Rows<'t> {
             let Some(whole) = self.lines.next() else { return Ok(None) };
             self.line += 1;
             let text = uncommented(whole, self.separator, &self.free_text);
+            if whole[text.len()..].contains(char::is_alphabetic) && self.commented_heading != Some(self.line)
+            {
+                self.remark.get_or_insert(self.line);
+            }
             if !text.trim().bytes().all(is_empty) {
                 break whole.split_at(text.len());
             }
@@ -159,13 +152,13 @@ impl<'t> Rows<'t> {
         let mut start = 0;
         let cells = ends.iter().map(|&end| unpadded(&all[std::mem::replace(&mut start, end)..end]));
         let cells: Cells = cells.filter(|cell| !(has_blanks && cell.is_empty())).collect();
-        if has_blanks {
+        if has_blanks && cells.len() < self.width {
             let fix = "part the cells by commas, or fill them all and write each name as one word";
-            self.spacing
-                .check(&cells, text, |heading, width| {
-                    Self::parted_by(self.separator, self.text).kinds_below(heading, width)
-                })
-                .map_err(at(line, fix))?;
+            return Err(at(line, fix)(format!(
+                "it has {} fields and the heading has {} words, so spaces can't tell which is which",
+                cells.len(),
+                self.width
+            )));
         }
         let is_cut = !comment.is_empty()
             && cells.last().is_some_and(|last| last.starts_with(char::is_alphabetic))

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Random, Time};
 
 use super::blueprint::{Blueprint, KEYS};
-use super::import::{Format, Rating, Wiring};
+use super::import::{BothWays, Format, Options, Rating, Wiring};
 use super::path_table::PathTable;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
@@ -35,6 +35,9 @@ pub struct GraphKeys {
     /// In an edge list, DOT or GraphML, the nodes whose names begin with this are the endpoints. Default: those that
     /// are called as in `e7`, or whose attributes say so.
     endpoint_prefix: Option<String>,
+    /// What a pair of nodes stands for that an edge list, or an undirected graph in DOT or GraphML, has in both orders.
+    /// Without it, such a file is refused.
+    both_ways: Option<BothWays>,
     /// The length of a cycle in an `anynet` file. Default: `"1ns"`.
     cycle: Option<Time>,
     /// Used only if the file names no endpoints. Default: `1`.
@@ -86,10 +89,17 @@ impl Graph {
         let text = text_file::read(KEYS, "file", path, blueprint.inputs)?;
         let cycle = KEYS.period("cycle", given.cycle.unwrap_or(Time::from_ns(1)))?;
         let format = given.format.unwrap_or_else(|| Format::of_text(&text));
-        let mut wiring = format.read(path, &text, cycle, given.endpoint_prefix.as_deref())?;
+        let options =
+            Options { endpoint_prefix: given.endpoint_prefix.as_deref(), both_ways: given.both_ways };
+        let mut wiring = format.read(path, &text, cycle, options)?;
         wiring.warnings.drain(..).for_each(|flaw| blueprint.inputs.warn(flaw.blame(KEYS, "file", path)));
         if given.cycle.is_some() && format != Format::Anynet {
             blueprint.inputs.ignore("topology.cycle", &format!("{path} is not an `anynet` file"));
+        }
+        if given.both_ways.is_some() && !format.has_free_names() {
+            blueprint
+                .inputs
+                .ignore("topology.both_ways", &format!("the format of {path} says what a cable is"));
         }
         if given.endpoint_prefix.is_some() && !format.has_free_names() {
             blueprint

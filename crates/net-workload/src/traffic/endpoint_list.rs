@@ -24,8 +24,8 @@ const COLUMNS: [Column; 2] = [
 
 pub type Span = RangeInclusive<u64>;
 
-/// The endpoints of a file, in the order of their ranks.
-pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
+/// The endpoints of a file, in the order of their ranks, and a warning of any columns that are not used.
+pub fn parse(text: &str) -> Result<(Vec<Span>, Option<Flaw>), Flaw> {
     let mut table = Table::open(text, &COLUMNS)?;
     // One column may have a heading, or a comment that looks like one, above rows of many numbers.
     let Some(width) = table.heading.as_ref().map(|heading| heading.cells.len()).filter(|&width| width > 1)
@@ -50,7 +50,7 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
         if is_a_series || table.heading.is_some() && labels.len() > 1 {
             check_labels(labels, !is_a_series && table.heading.is_some_and(|heading| heading.is_comment))?;
         }
-        return Ok(spans);
+        return Ok((spans, None));
     };
     let ([endpoint, rank], mut ranked) = (table.places(), Vec::new());
     while let Some(row) = table.rows.next()? {
@@ -70,7 +70,7 @@ pub fn parse(text: &str) -> Result<Vec<Span>, Flaw> {
             "rank {missing} should be next in order"
         )));
     }
-    Ok(ranked.into_iter().map(|(.., span)| span).collect())
+    Ok((ranked.into_iter().map(|(.., span)| span).collect(), table.unused(|_| false)))
 }
 
 /// R and pandas put its number before each row, and give that column no name. These are the first cells, with their lines.

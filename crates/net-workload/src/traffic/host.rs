@@ -65,13 +65,13 @@ pub trait Host {
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);
 
-    /// Sets off the pattern's timer at another endpoint, no later than any packet could get there. It takes no bandwidth, and
-    /// at least a picosecond.
+    /// Sets off the pattern's timer at another endpoint. It takes no bandwidth, and as long as the links and routers of an
+    /// idle path there do, or else a picosecond.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
-    /// The same, but it takes as long as the links and routers of an idle path there do.
-    #[doc(hidden)]
-    fn answer(&mut self, to: EndpointId, tag: u32) {
+    /// The same, but no later than any packet could get there. How much sooner depends on the network's shortest link, so it
+    /// is for bookkeeping, and no figure may depend on when it comes.
+    fn tell_ahead(&mut self, to: EndpointId, tag: u32) {
         self.tell(to, tag);
     }
 

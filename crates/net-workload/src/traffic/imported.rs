@@ -16,15 +16,22 @@ pub type Keys = Both<TraceKeys, ChakraKeys>;
 
 pub fn new(Both(given, for_chakra): Keys, entry: &mut Blueprint) -> Result<Box<dyn AnyPattern>, Invalid> {
     let format = read::format(&given, entry)?;
-    let own = [("time_unit", given.time_unit.is_some()), ("eager_limit", given.eager_limit.is_some())];
+    let own = [
+        ("time_unit", given.time_unit.is_some()),
+        ("size_unit", given.size_unit.is_some()),
+        ("eager_limit", given.eager_limit.is_some()),
+        ("nics", given.nics.is_some()),
+    ];
     for (key, _) in for_chakra.given().into_iter().chain(own).filter(|&(_, is_given)| is_given) {
         let what = match (key, format) {
-            ("time_unit" | "eager_limit", Format::Chakra) => "a Chakra trace",
+            ("time_unit" | "size_unit" | "eager_limit" | "nics", Format::Chakra) => "a Chakra trace",
             ("time_unit", _)
-            | ("eager_limit", Format::Goal)
+            | ("size_unit", Format::Csv)
+            | ("eager_limit" | "nics", Format::Goal)
             | ("algorithm", Format::Simai)
             | (_, Format::Chakra) => continue,
-            ("eager_limit", _) => "not a GOAL schedule",
+            ("size_unit", _) => "not a list of messages",
+            ("eager_limit" | "nics", _) => "not a GOAL schedule",
             _ => "not a Chakra trace",
         };
         entry.ignore(key, &format!("{} is {what}", given.file));

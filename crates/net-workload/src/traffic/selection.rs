@@ -98,7 +98,9 @@ impl<'a> Pool<'a> {
             }
             (None, Some(path), None) if !is_spaced => {
                 let spans = endpoint_list::parse(&text_file::read(keys, "file", path, inputs)?);
-                self.listed(spans.map_err(|flaw| flaw.blame(keys, "file", path))?, keys, "file")
+                let (spans, unused) = spans.map_err(|flaw| flaw.blame(keys, "file", path))?;
+                unused.into_iter().for_each(|flaw| inputs.warn(flaw.blame(keys, "file", path)));
+                self.listed(spans, keys, "file")
             }
             (None, None, Some(count)) if !is_spaced => self.draw(keys.count("random", count)?, keys, random),
             _ => Err(Invalid::new(

@@ -2,12 +2,13 @@
 
 use warpsim_model::Bytes;
 
-use crate::table_file::{Column, Naming, Table, cell, unit_hints};
+use crate::table_file::{Column, Marks, Table, cell, undeclared};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                         in ascending order and ending at 1 or 100";
-const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packets or \"1B\" for bytes";
+const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packets or \"1B\" for bytes, or a heading \
+                    such as `bytes,cdf`";
 const HEADING: &str = "begin with a heading that calls one column `size` and one `cdf`";
 
 const SIZE: usize = 0;
@@ -30,7 +31,7 @@ const COLUMNS: [Column; 2] = [
             "percent",
             "percentile",
         ],
-        fillers: &["in"],
+        fillers: &["in", "and", "the", "of", "messages", "flows", "that", "are", "no", "larger"],
         unit: None,
         is_required: true,
     },
@@ -42,6 +43,8 @@ pub struct Points {
     pub is_in_steps: bool,
     /// Whether the scenario or the heading says what the sizes count.
     pub has_unit: bool,
+    /// A warning of columns that are not used.
+    pub unused: Option<Flaw>,
 }
 
 pub struct Point {
@@ -56,18 +59,19 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     if unit.is_none() {
         table.check_units(&[SIZE], UNIT)?;
     }
-    let unit = unit.map(|unit| unit.0).or_else(|| unit_of_column(&table));
+    let unit = unit.map(|unit| unit.0).or_else(|| table.heading.as_ref()?.unit_of_sizes(SIZE));
     if unit.is_none() {
-        check_hints(text, &table)?;
+        table.check_columns_of_units(&COLUMNS[SIZE], UNIT)?;
     }
-    let (places, doubts_points) = (table.places(), table.doubts_points());
-    let doubts_sizes = doubts_points || unit.is_none_or(|unit| unit == 1) && table.doubts_points_in_counts();
-    let (mut file, mut middles) =
-        (Points { points: Vec::new(), is_in_steps: false, has_unit: unit.is_some() }, Vec::new());
+    let (places, marks) = (table.places(), table.marks());
+    let of_sizes = if unit.is_none_or(|unit| unit == 1) { table.marks_of_counts(marks) } else { marks };
+    let unused = table.unused(|_| false);
+    let mut file = Points { points: Vec::new(), is_in_steps: false, has_unit: unit.is_some(), unused };
+    let (mut middles, mut first_bare) = (Vec::new(), None);
     while let Some(row) = table.rows.next()? {
         let (line, first) = (row.line, file.points.len());
-        let count = |word: &str| number(word, doubts_sizes).map_err(at(line, FORM));
-        let number = |word: &str| number(word, doubts_points).map_err(at(line, FORM));
+        let count = |word: &str| number(word, of_sizes).map_err(at(line, FORM));
+        let number = |word: &str| number(word, marks).map_err(at(line, FORM));
         let [size, share] = match (&table.heading, &Vec::from_iter(row.filled())[..]) {
             (_, [mean]) if first == 0 && !file.is_in_steps && row.cells.len() == 1 => {
                 number(mean)?;
@@ -93,6 +97,7 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
                 )));
             }
         };
+        first_bare = first_bare.or((unit.is_none() && cell::lacks_a_unit(size)).then_some(line));
         let size = match size.parse() {
             Ok(Bytes(size)) => size,
             Err(_) => (count(size)? * unit.unwrap_or(1) as f64).round() as u64,
@@ -103,34 +108,17 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
         let problem = "all three columns ascend, so it is not clear which are the size and the share";
         return Err(at(file.points[0].line, HEADING)(problem.into()));
     }
+    if let Some((line, remark)) = first_bare.zip(table.rows.remark) {
+        return Err(undeclared("size", line, remark, UNIT));
+    }
+    if middles.iter().any(|&middle| middle != middles[0]) {
+        file.unused = Some(at(file.points[0].line, HEADING)("the middle column is not used".into()));
+    }
     Ok(file)
 }
 
-/// A heading that is not understood as a whole may still have it, as in `size_kB,below`, `Length (KB),F(x)` and `KB,CDF`.
-fn unit_of_column(table: &Table<2>) -> Option<u64> {
-    if let Some(heading) = &table.heading {
-        return heading.unit(SIZE);
-    }
-    let (first, others) = table.titles.last()?.cells.split_first()?;
-    let in_brackets = first.strip_suffix([')', ']']).and_then(|rest| rest.rsplit_once(['(', '[']));
-    let word = match others {
-        [share] => in_brackets.map(|(_, unit)| unit).or(COLUMNS[1].naming(share).map(|_| first.as_str())),
-        _ => None,
-    };
-    let word = word.filter(|word| word.starts_with(char::is_alphabetic));
-    COLUMNS[SIZE].naming(first).and_then(Naming::unit).or_else(|| cell::size_unit(word?))
-}
-
-/// Refuses to take the sizes for bytes if the file hints at another unit.
-fn check_hints<'t>(text: &'t str, table: &Table<'t, 2>) -> Result<(), Flaw> {
-    let hint = unit_hints::of_any_size(table.lines_above(text));
-    hint.or_else(|| table.unit_hint_within(text, &COLUMNS[SIZE])).map_or(Ok(()), |(line, word)| {
-        Err(at(line, UNIT)(format!("`{word:.40}` may be the unit of the sizes")))
-    })
-}
-
-fn number(word: &str, doubts_points: bool) -> Result<f64, String> {
-    let number = cell::with_point(word, doubts_points)?.parse().ok();
+fn number(word: &str, marks: Marks) -> Result<f64, String> {
+    let number = marks.read(word)?.parse().ok();
     let number = number.filter(|number: &f64| number.is_finite() && *number >= 0.0);
     number.ok_or_else(|| format!("`{word:.40}` is not a number, from 0 up"))
 }

@@ -32,7 +32,8 @@ pub enum Size {
 pub struct SizeFile {
     /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
     cdf: String,
-    /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: `"1B"`.
+    /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: the unit in its heading, or
+    /// `"1B"` if it has no title or comment.
     unit: Option<Bytes>,
 }
 
@@ -164,6 +165,9 @@ impl Distribution {
         let text = text_file::read(keys, &file_key, path, entry.inputs)?;
         let points = size_file::parse(&text, unit).and_then(|points| Ok((bands(&points, largest)?, points)));
         let (bands, points) = points.map_err(|flaw| flaw.blame(keys, &file_key, path))?;
+        if let Some(unused) = points.unused {
+            entry.inputs.warn(unused.blame(keys, &file_key, path));
+        }
         let median = median(&bands);
         let warning = (!points.has_unit && median < SUSPECT_MEDIAN).then(|| Warning {
             code: "size_unit",

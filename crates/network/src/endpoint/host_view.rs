@@ -132,11 +132,11 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        self.tell_after(Time::ZERO, to, tag);
+        self.tell_after(out_of_band::idle_delay([self.me(), to], self.network), to, tag);
     }
 
-    fn answer(&mut self, to: EndpointId, tag: u32) {
-        self.tell_after(out_of_band::idle_delay([self.me(), to], self.network), to, tag);
+    fn tell_ahead(&mut self, to: EndpointId, tag: u32) {
+        self.tell_after(Time::ZERO, to, tag);
     }
 
     fn start_followers(&mut self) {

@@ -408,10 +408,9 @@ pub fn report_loss(frame: &Frame, cause: Loss, network: &Network, cx: &mut Conte
     if frame.has(Flag::Watched) {
         let ends = [frame.source(), frame.destination()];
         let [sender, destination] = if frame.is_answer() { [ends[1], ends[0]] } else { ends };
-        loss::tell(
+        loss::tell_sender(
             sender,
             Event::Signal(Signal::Lost { destination, sequence: frame.sequence, cause }),
-            Time::ZERO,
             network,
             cx,
         );

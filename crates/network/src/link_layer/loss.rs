@@ -10,11 +10,12 @@
 use warpsim_model::Time;
 
 use crate::credits::signal::Signal;
-use crate::endpoint::out_of_band::delay_ahead;
+use crate::design::shortest_path;
+use crate::endpoint::out_of_band::{delay_ahead, idle_delay};
 use crate::ethernet::signal::{self, Loss};
 use crate::ethernet::transport_header::Departure;
 use crate::event::Event;
-use crate::ids::EndpointId;
+use crate::ids::{EndpointId, RouterId};
 use crate::layout::placement::Node;
 use crate::packet::{Header, Packet};
 use crate::report::{DropSite, Observation, Transmission};
@@ -39,7 +40,7 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
             None => Signal::OwnLoss { destination, sequence },
             Some(_) => Signal::Nic(signal::Signal::Lost { destination, sequence, cause: Loss::Failure }),
         };
-        tell(sender, Event::Signal(notice), Time::ZERO, network, cx);
+        tell_sender(sender, Event::Signal(notice), network, cx);
     }
     // A notice must not come before the message's manifest, or the packet's transport header.
     let ahead = delay_ahead([source, destination], network);
@@ -52,7 +53,7 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     }
     count_drop(Transmission { source, sequence, sent }, time, site, cx);
     if network.nic.is_none() && network.transport.has_few_retries() {
-        let after = ahead.max(time.saturating_sub(cx.now()));
+        let after = ahead.max(idle_delay([source, destination], network)).max(time.saturating_sub(cx.now()));
         tell(destination, Event::Signal(Signal::Loss { source, sequence }), after, network, cx);
     }
 }
@@ -76,7 +77,29 @@ fn plane_of(site: DropSite, Network { placement, .. }: &Network, cx: &Context) -
     }
 }
 
-/// Sends a notice of a loss from this LP, which takes `longer_than` so long.
+/// Sends a sender the notice of a loss, on which it acts. So that takes as long as an idle path from this LP's router.
+pub fn tell_sender<M: AnyNetwork>(
+    sender: EndpointId,
+    notice: Event<M::Packet>,
+    network: &Network,
+    cx: &mut Context<M>,
+) {
+    let Network { topology, placement, links, .. } = network;
+    let path =
+        shortest_path::links_onward(Vec::new(), own_router(network, cx), sender, &**topology, placement);
+    let delay = network.router.least_delay + shortest_path::latency(&path.unwrap_or_default(), links);
+    tell(sender, notice, delay, network, cx);
+}
+
+/// This LP's, in the first plane.
+fn own_router(Network { placement, .. }: &Network, cx: &Context<impl AnyNetwork>) -> RouterId {
+    match placement.node(cx.me()) {
+        Node::Router(router) => placement.twin(router),
+        Node::Endpoint(endpoint) => placement.home(endpoint).0,
+    }
+}
+
+/// Sends a notice from this LP, as soon as the layout allows if that is `longer_than` so long.
 pub fn tell<M: AnyNetwork>(
     endpoint: EndpointId,
     notice: Event<M::Packet>,
@@ -84,11 +107,7 @@ pub fn tell<M: AnyNetwork>(
     network: &Network,
     cx: &mut Context<M>,
 ) {
-    let placement = &network.placement;
-    let here = match placement.node(cx.me()) {
-        Node::Router(router) => placement.twin(router),
-        Node::Endpoint(endpoint) => placement.home(endpoint).0,
-    };
+    let (placement, here) = (&network.placement, own_router(network, cx));
     let delay = network.router.least_delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
     cx.send(
         placement.endpoint_lp(endpoint),

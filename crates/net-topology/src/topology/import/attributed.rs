@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 
+use super::Options;
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::Fields;
 
@@ -23,8 +24,8 @@ pub struct Graph<'a> {
 }
 
 impl<'a> Graph<'a> {
-    pub fn new(endpoint_prefix: Option<&'a str>) -> Self {
-        Self { endpoint_prefix, ..Self::default() }
+    pub fn new(Options { endpoint_prefix, both_ways }: Options<'a>) -> Self {
+        Self { builder: Builder::new(both_ways), endpoint_prefix, ..Self::default() }
     }
 
     pub fn add_node(&mut self, name: &'a str, attributes: &[Attribute], line: u32) -> Result<(), String> {
@@ -61,9 +62,11 @@ impl<'a> Graph<'a> {
     ) -> Result<(), String> {
         let (names, values): (Vec<_>, Vec<_>) =
             attributes.iter().copied().filter(|it| !it.1.is_empty()).unzip();
-        let rating = Fields::new(&names)?.read(&values, |word| Ok(word.into()), line, &mut self.builder)?;
-        let link = if is_directed { Builder::one_way_link } else { Builder::link };
-        link(&mut self.builder, ends.map(|end| self.nodes[end]), rating, line)
+        let fields = Fields::new(&names)?;
+        let rating = fields.read(&values, |word| Ok(word.into()), line, &mut self.builder)?;
+        let link = if is_directed { Builder::one_way_link } else { Builder::listed_link };
+        (0..fields.cables(&values)?)
+            .try_for_each(|_| link(&mut self.builder, ends.map(|end| self.nodes[end]), rating, line))
     }
 }
 

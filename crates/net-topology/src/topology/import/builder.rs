@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::{HashMap, HashSet};
 use warpsim_model::LpId;
 
+use super::BothWays;
 use super::rating::Rating;
 use super::wiring::{Cable, Wiring};
 use crate::layout::names::Names;
 use crate::table_file::cell;
-use crate::text_file::at;
+use crate::text_file::{Flaw, at};
 
 /// An edge back is compared with so many parallel edges, to find the one that it belongs to.
 const MOST_COMPARED: usize = 64;
@@ -88,9 +89,17 @@ pub struct Builder {
     one_way: HashMap<Ends, VecDeque<(usize, Rating)>>,
     /// The key and the line of each endpoint that was declared, with or without a link.
     declared: Vec<(u32, u32)>,
+    both_ways: Option<BothWays>,
+    /// Without that: the first line that lists each pair in this order, and the first that lists a pair again the other way round.
+    listed: HashMap<Ends, u32>,
+    pub mirrored: Option<Flaw>,
 }
 
 impl Builder {
+    pub fn new(both_ways: Option<BothWays>) -> Self {
+        Self { both_ways, ..Self::default() }
+    }
+
     /// Notes that a node exists, and returns its key.
     pub fn add(&mut self, node: Node) -> u32 {
         let names = &mut self.names[node.kind as usize];
@@ -142,15 +151,48 @@ impl Builder {
         Ok(())
     }
 
+    /// Adds a link that has no direction, and that its file may list from both of its ends.
+    pub fn listed_link(&mut self, nodes: [Node; 2], rating: Rating, line: u32) -> Result<(), String> {
+        match self.both_ways {
+            Some(BothWays::OneCable) => return self.pair_up(nodes, rating, line, Rating::or),
+            Some(BothWays::TwoCables) => return self.link(nodes, rating, line),
+            None => {}
+        }
+        let [from, to] = nodes.map(|node| (node.kind, self.add(node)));
+        let Some(&earlier) = self.listed.get(&[to, from]).filter(|_| from != to) else {
+            self.listed.entry([from, to]).or_insert(line);
+            return self.link(nodes, rating, line);
+        };
+        let fix = "say `both_ways = \"one-cable\"` in `[topology]` if they are the two ends of one cable, and otherwise \
+                   `both_ways = \"two-cables\"`";
+        self.mirrored.get_or_insert_with(|| {
+            at(line, fix)(format!("line {earlier} has the same link the other way round"))
+        });
+        Ok(())
+    }
+
     /// Adds one direction of a link. It and a link back are one cable.
     pub fn one_way_link(&mut self, nodes: [Node; 2], rating: Rating, line: u32) -> Result<(), String> {
+        self.pair_up(nodes, rating, line, |own, _| own)
+    }
+
+    /// `rate` gives a direction's rating from its own and the other's.
+    fn pair_up(
+        &mut self,
+        nodes: [Node; 2],
+        rating: Rating,
+        line: u32,
+        rate: fn(Rating, Rating) -> Rating,
+    ) -> Result<(), String> {
         let [from, to] = nodes.map(|node| (node.kind, self.add(node)));
         let endpoint = [from, to].into_iter().find(|end| end.0 == Kind::Endpoint).map(|end| end.1);
         let forth = self.one_way.get_mut(&[from, to]).and_then(|waiting| {
             waiting.remove(waiting.iter().take(MOST_COMPARED).position(|it| it.1 == rating).unwrap_or(0))
         });
         match (forth, endpoint) {
-            (Some((place, _)), None) => self.wiring.cables[place].ratings[1] = rating,
+            (Some((place, forth)), None) => {
+                self.wiring.cables[place].ratings = [rate(forth, rating), rate(rating, forth)]
+            }
             (Some((place, forth)), Some(endpoint)) => {
                 let both =
                     forth.merged(rating).ok_or("an endpoint's link must be alike in both directions")?;

@@ -3,10 +3,11 @@
 use foldhash::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
+use super::Options;
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::{BANDWIDTH, Fields, LATENCY};
 use super::rating::Rating;
-use crate::table_file::{Column, Row, Table, cell, is_spreadsheet_error};
+use crate::table_file::{Column, Marks, Row, Table, cell, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
 pub const FORM: &str = "write a link a line, as in `0,1,50ns,200Gbps` or `leaf1,spine2`, and `0,e7` for an endpoint; \
@@ -36,13 +37,13 @@ const COLUMNS: [Column; 4] = [
 /// What spreadsheets and scripts write where they have no value.
 const NO_VALUES: [&str; 6] = ["n/a", "na", "nan", "null", "none", "tbd"];
 
-pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw> {
+pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
     let mut table = Table::open(text, &COLUMNS)?;
     table.check_units(&[2, 3], "write it as in `latency_ns` or `bandwidth_Gbps`, or rename the column")?;
-    let mut builder = Reader::read(&mut table, endpoint_prefix)?;
+    let mut builder = Reader::read(&mut table, options)?;
     let mut first = u32::MAX;
     while let Some(line) = first_link_above(&table, &builder).filter(|&line| line < first) {
-        (first, builder) = (line, Reader::read(&mut Table::from_line(text, line), endpoint_prefix)?);
+        (first, builder) = (line, Reader::read(&mut Table::from_line(text, line), options)?);
     }
     Ok(builder)
 }
@@ -72,9 +73,7 @@ fn is_numbered(cell: &str) -> bool {
 struct Reader<'a> {
     builder: Builder,
     endpoint_prefix: Option<&'a str>,
-    doubts_points: bool,
-    /// For each pair of nodes, the lesser first: how many more rows go from that one than to it.
-    balance: HashMap<[(Kind, u32); 2], i32>,
+    marks: Marks,
     /// The line and the ends of the first link, and whether it has nothing else.
     first: Option<(u32, [String; 2], bool)>,
     /// Whether a later link has an end that is like one of those.
@@ -86,8 +85,9 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    fn read(table: &mut Table<4>, endpoint_prefix: Option<&'a str>) -> Result<Builder, Flaw> {
-        let mut reader = Self { endpoint_prefix, doubts_points: table.doubts_points(), ..Self::default() };
+    fn read(table: &mut Table<4>, options: Options<'a>) -> Result<Builder, Flaw> {
+        let (builder, endpoint_prefix) = (Builder::new(options.both_ways), options.endpoint_prefix);
+        let mut reader = Self { builder, endpoint_prefix, marks: table.marks(), ..Self::default() };
         let (places, mut links) = (table.places(), 0);
         let headings = table.heading.iter().flat_map(|heading| heading.cells.iter().map(String::as_str));
         let (others, names): (Vec<_>, Vec<_>) =
@@ -111,7 +111,9 @@ impl<'a> Reader<'a> {
                 }
                 heading => {
                     let values = Vec::from_iter(others.iter().map(|&place| row.cell(Some(place))));
-                    reader.rating(&fields, &values, &row, heading.as_ref().map_or(2, |it| it.cells.len()))
+                    reader
+                        .rating(&fields, &values, &row, heading.as_ref().map_or(2, |it| it.cells.len()))
+                        .and_then(|rating| Ok((rating, fields.cables(&values)?)))
                 }
             };
             reader.link([cell(0), cell(1)], rating, &row).map_err(at(row.line, FORM))?;
@@ -131,9 +133,10 @@ impl<'a> Reader<'a> {
                 ));
             }
         }
-        if links > 2 {
-            warn_of_mirrored_links(&reader.balance, &mut reader.builder);
-        }
+        let is_used =
+            |place| others.binary_search(&place).is_ok_and(|nth| fields.has_used(nth, &reader.builder));
+        let unused = table.unused(is_used);
+        reader.builder.wiring.warnings.extend(unused);
         Ok(reader.builder)
     }
 
@@ -145,7 +148,7 @@ impl<'a> Reader<'a> {
         row: &Row,
         unheaded: usize,
     ) -> Result<Rating, String> {
-        let with_point = |word| cell::with_point(word, self.doubts_points);
+        let with_point = |word| self.marks.read(word);
         let mut rating = fields.read(values, with_point, row.line, &mut self.builder)?;
         // networkx writes `{}` for a link that has no attributes.
         for word in row.cells.iter().skip(unheaded).filter(|word| !["", "{}"].contains(word)) {
@@ -156,7 +159,12 @@ impl<'a> Reader<'a> {
         Ok(rating)
     }
 
-    fn link(&mut self, ends: [&str; 2], rating: Result<Rating, String>, row: &Row) -> Result<(), String> {
+    fn link(
+        &mut self,
+        ends: [&str; 2],
+        cables: Result<(Rating, u32), String>,
+        row: &Row,
+    ) -> Result<(), String> {
         if row.cells.iter().any(|cell| cell.contains("{'")) {
             return Err(
                 "it has attributes in braces; have networkx write them as columns, or use `data=False`"
@@ -172,11 +180,11 @@ impl<'a> Reader<'a> {
                     first.iter().any(|first| ends.iter().any(|end| is_like(first, end)));
             }
         }
-        let [from, to] = nodes.map(|node| (node.kind, self.builder.add(node)));
-        if from != to {
-            *self.balance.entry([from.min(to), from.max(to)]).or_default() += if from < to { 1 } else { -1 };
+        let (rating, count) = cables?;
+        if count == 0 {
+            nodes.iter().for_each(|&node| _ = self.builder.declare(node, row.line));
         }
-        self.builder.link(nodes, rating?, row.line)
+        (0..count).try_for_each(|_| self.builder.listed_link(nodes, rating, row.line))
     }
 
     fn node<'c>(&mut self, word: &'c str) -> Result<Node<'c>, String> {
@@ -242,20 +250,4 @@ fn check_name(name: &str) -> Result<(), String> {
         _ => return Ok(()),
     };
     Err(format!("`{:.40}` {problem}", name.escape_debug().to_string()))
-}
-
-/// A list that has each cable from both of its ends would give twice the bandwidth.
-fn warn_of_mirrored_links(balance: &HashMap<[(Kind, u32); 2], i32>, builder: &mut Builder) {
-    let are_mirrored = |kind| {
-        let mut pairs = balance.iter().filter(|([_, far], _)| far.0 == kind).peekable();
-        pairs.peek().is_some() && pairs.all(|(_, &surplus)| surplus == 0)
-    };
-    let which = match [Kind::Router, Kind::Endpoint].map(are_mirrored) {
-        [true, true] => "link",
-        [true, false] => "link between routers",
-        [false, true] => "link of a host",
-        [false, false] => return,
-    };
-    let problem = format!("every {which} is also listed the other way round, which makes two links of it");
-    builder.warn(1, problem, "if the two rows are the ends of one cable, keep only one");
 }

@@ -1,4 +1,4 @@
-//! Finds a link's latency and bandwidth among the columns or the attributes of any format.
+//! Finds a link's latency, its bandwidth and its count of cables among the columns or the attributes of any format.
 //!
 //! Only a name says that a field is one of the two. Where no name does, a field whose value would fit is never passed
 //! over in silence: it is refused if its name comes close, and otherwise gets a warning.
@@ -9,7 +9,7 @@ use warpsim_model::Time;
 
 use super::builder::Builder;
 use super::rating::{self, Rating};
-use crate::table_file::{Column, Naming, cell, unit_hints};
+use crate::table_file::{Column, Naming, cell};
 
 const OF_LINKS: &[&str] = &["link", "cable", "wire", "one", "way", "oneway", "propagation", "in"];
 pub const LATENCY: Column = Column {
@@ -24,6 +24,15 @@ pub const BANDWIDTH: Column = Column {
     unit: Some(cell::bandwidth_unit),
     is_required: false,
 };
+
+/// How many parallel cables a row or an edge stands for.
+const CABLES: Column = Column {
+    names: &["cables", "links", "count", "quantity", "qty"],
+    fillers: &["number", "num", "no", "n", "of", "parallel", "cable", "link"],
+    unit: None,
+    is_required: false,
+};
+const MOST_CABLES: u32 = 256;
 
 struct Quantity {
     /// Its usual names, and those that count only where none of these is.
@@ -77,6 +86,7 @@ struct Source {
 pub struct Fields<'a> {
     names: &'a [&'a str],
     sources: [Source; 2],
+    cables: Option<usize>,
 }
 
 impl<'a> Fields<'a> {
@@ -101,17 +111,35 @@ impl<'a> Fields<'a> {
             let is_close =
                 |&place: &usize| columns[0].is_suggested_by(names[place]) || has_odd_unit(names[place]);
             source.suggested = doubtful.filter(is_close).collect();
-            source.units = (0..names.len())
-                .filter(|&place| unit_hints::has_units_of(names[place], &columns[1]))
-                .collect();
+            source.units =
+                (0..names.len()).filter(|&place| columns[1].has_its_units_in(names[place])).collect();
             Ok::<_, String>(source)
         };
-        Ok(Self { names, sources: [source(&QUANTITIES[0])?, source(&QUANTITIES[1])?] })
+        let cables = CABLES.sole(&CABLES.candidates(names), names)?.map(|(place, _)| place);
+        Ok(Self { names, cables, sources: [source(&QUANTITIES[0])?, source(&QUANTITIES[1])?] })
     }
 
-    /// Whether a field of this name can give a link's latency or bandwidth.
+    /// Whether the field at this place has been read for any link.
+    pub fn has_used(&self, place: usize, builder: &Builder) -> bool {
+        let has_fitted = builder.doubts.get(self.names[place]).is_some_and(|doubt| doubt.0);
+        let is_source = |source: &Source| {
+            source.named.is_some_and(|named| named.0 == place && (source.is_certain || has_fitted))
+        };
+        self.cables == Some(place) || self.sources.iter().any(is_source)
+    }
+
+    /// How many cables a link with these values has.
+    pub fn cables(&self, values: &[&str]) -> Result<u32, String> {
+        let Some(place) = self.cables else { return Ok(1) };
+        cell::integer(values[place]).filter(|&count| count <= MOST_CABLES).ok_or_else(|| {
+            let (name, value) = (self.names[place], values[place]);
+            format!("its `{name:.40}`, `{value:.40}`, is not a number of cables from 0 to {MOST_CABLES}")
+        })
+    }
+
+    /// Whether a field of this name can say anything of a link.
     pub fn is_read(name: &str) -> bool {
-        let mut columns = QUANTITIES.iter().flat_map(|quantity| &quantity.columns);
+        let mut columns = QUANTITIES.iter().flat_map(|quantity| &quantity.columns).chain([&CABLES]);
         columns.any(|column| column.naming(name).is_some_and(|naming| naming != Naming::InUnknownUnit))
     }
 

@@ -3,6 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use roxmltree::{Document, Node as Element, ParsingOptions};
 
+use super::Options;
 use super::attributed::{Attribute, Graph, KIND_KEYS};
 use super::builder::{Builder, number};
 use super::fields::Fields;
@@ -19,7 +20,7 @@ const MOST_EXPANDED: usize = 1 << 26;
 /// The parser lets one reference lead to so many.
 const MOST_NESTED_REFERENCES: usize = 256;
 
-pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw> {
+pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
     check_entities(text)?;
     let document =
         Document::parse_with_options(text, ParsingOptions { allow_dtd: true, ..Default::default() })
@@ -37,7 +38,7 @@ pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw>
     let elements = Vec::from_iter(all("node").filter(|&node| children(node, "graph").next().is_none()));
     let ids = Vec::from_iter(elements.iter().map(|node| node.attribute("id").unwrap_or_default()));
     let tells_kind =
-        |name: &str| endpoint_prefix.is_none() && KIND_KEYS.contains(&name.to_lowercase().as_str());
+        |name: &str| options.endpoint_prefix.is_none() && KIND_KEYS.contains(&name.to_lowercase().as_str());
     let data =
         elements.iter().map(|&node| attributes(node, &keys, tells_kind).map_err(at(line(node), ONE_DEFAULT)));
     let data = data.collect::<Result<Vec<_>, _>>()?;
@@ -45,7 +46,7 @@ pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw>
     // Ids such as `n0` are the writer's, and the labels are the user's.
     let are_labelled =
         HashSet::from_iter(&labels).len() == ids.len() && ids.iter().any(|id| number(id).is_err());
-    let mut graph = Graph::new(endpoint_prefix);
+    let mut graph = Graph::new(options);
     for (place, &node) in elements.iter().enumerate() {
         let name = if are_labelled { &labels[place] } else { ids[place] };
         graph.add_node(name, &borrowed(&data[place]), line(node)).map_err(|problem| blame(node, problem))?;

@@ -44,6 +44,23 @@ pub enum Format {
     Htsim,
 }
 
+/// What a pair of nodes that is listed in both orders stands for.
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum BothWays {
+    /// The two ends of one cable, as in a table of each switch's neighbours.
+    OneCable,
+    /// Parallel cables.
+    TwoCables,
+}
+
+/// What the scenario says of a file that [has free names](Format::has_free_names).
+#[derive(Clone, Copy)]
+pub struct Options<'a> {
+    pub endpoint_prefix: Option<&'a str>,
+    pub both_ways: Option<BothWays>,
+}
+
 impl Format {
     /// The one that a file begins like. Its name would not tell, since `.topo`, `.net` and `.txt` are used for several.
     pub fn of_text(text: &str) -> Self {
@@ -64,22 +81,17 @@ impl Format {
         matches!(self, Self::Csv | Self::Dot | Self::Graphml)
     }
 
-    pub fn read(
-        self,
-        path: &str,
-        text: &str,
-        cycle: Time,
-        endpoint_prefix: Option<&str>,
-    ) -> Result<Wiring, Invalid> {
+    pub fn read(self, path: &str, text: &str, cycle: Time, options: Options) -> Result<Wiring, Invalid> {
         let builder: Builder = match self {
-            Self::Csv => edge_list::parse(text, endpoint_prefix),
+            Self::Csv => edge_list::parse(text, options),
             Self::Anynet => anynet::parse(text, cycle),
             Self::Ibnetdiscover => ibnetdiscover::parse(text),
             Self::Ns3 => ns3::parse(text),
-            Self::Graphml => graphml::parse(text, endpoint_prefix),
+            Self::Graphml => graphml::parse(text, options),
             Self::Htsim => htsim::parse(text),
-            Self::Dot => dot::parse(text, endpoint_prefix),
+            Self::Dot => dot::parse(text, options),
         }
+        .and_then(|mut builder| builder.mirrored.take().map_or(Ok(builder), Err))
         .map_err(|flaw| flaw.blame(KEYS, "file", path))?;
         builder
             .finish()

@@ -37,11 +37,12 @@ impl Rating {
 
     /// What either gives, unless they disagree.
     pub fn merged(self, other: Self) -> Option<Self> {
-        let or = |a: Self, b: Self| Self {
-            latency: a.latency.or(b.latency),
-            bandwidth: a.bandwidth.or(b.bandwidth),
-        };
-        Some(or(self, other)).filter(|&both| both == or(other, self))
+        Some(self.or(other)).filter(|&both| both == other.or(self))
+    }
+
+    /// What it leaves open comes from the `other`.
+    pub fn or(self, other: Self) -> Self {
+        Self { latency: self.latency.or(other.latency), bandwidth: self.bandwidth.or(other.bandwidth) }
     }
 
     /// Reads a word whose unit tells which of the two it is. Returns whether it was one that was still open.

@@ -36,3 +36,4 @@ mod tuner;
 
 pub use self::pattern::{Job, Ranks};
 pub(super) use self::program::{News, Program, Task};
+pub(super) use self::rank::NOTICE_TAGS;

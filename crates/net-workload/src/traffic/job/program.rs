@@ -153,11 +153,12 @@ pub enum Task {
     Received {
         since: Time,
     },
-    /// Word to a rank, which takes no bandwidth. Notices come in the order of their sending, a picosecond later or more, and
-    /// no later than any message that follows them through the network. They are below 3 × 2²⁹.
+    /// Word to a rank, which takes no bandwidth, and as long as an idle path there. One that goes `ahead` comes no later than
+    /// any message that follows it through the network. They are below 3 × 2²⁹.
     Notify {
         to: u32,
         notice: u32,
+        ahead: bool,
     },
 }
 

@@ -198,7 +198,7 @@ impl<P: Program> Turn<'_, P> {
 
     pub fn on_message(&mut self, source: EndpointId, tag: u32) -> Result<(), Impossible> {
         if tag >= CONFIRMED && self.program.confirms() {
-            self.host.answer(source, tag);
+            self.host.tell(source, tag);
         }
         let mailbox = self.rank.mailboxes.entry(tag, Mailbox::default);
         mailbox.arrived += 1;
@@ -260,11 +260,12 @@ impl<P: Program> Turn<'_, P> {
                     running.since = since;
                     true
                 }
-                Task::Notify { to, notice } => {
+                Task::Notify { to, notice, ahead } => {
                     match self.members.at(to) {
                         endpoint if self.is_local(endpoint) => {
                             self.host.set_timer(Time(1), NOTICE_TAGS + notice)
                         }
+                        endpoint if ahead => self.host.tell_ahead(endpoint, NOTICE_TAGS + notice),
                         endpoint => self.host.tell(endpoint, NOTICE_TAGS + notice),
                     }
                     true

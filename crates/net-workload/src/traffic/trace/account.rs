@@ -103,12 +103,15 @@ impl Account {
 
 impl Outcome<'_> {
     fn describe(&self, op: OpId) -> String {
-        let or_any = |number| if number == Selector::ANY { "any".to_owned() } else { format!("{number}") };
+        let or_any = |number: u64, wildcard: u64| {
+            if number == wildcard { "any".to_owned() } else { format!("{number}") }
+        };
         let action = match self.schedule.action(op) {
             Action::Flow { to, size, .. } => format!("{}->{to} size {}", self.schedule.rank(op), size.0),
             Action::Send { to, size, tag, .. } => format!("send {}b to {to} tag {tag}", size.0),
             Action::Receive { selector, .. } => {
-                format!("recv from {} tag {}", or_any(selector.source), or_any(selector.tag))
+                let source = or_any(selector.source.into(), Selector::ANY_SOURCE.into());
+                format!("recv from {source} tag {}", or_any(selector.tag, Selector::ANY_TAG))
             }
             Action::Compute { time, .. } => format!("calc {time}"),
             Action::Barrier { count: 1 } => "oneshot".to_owned(),

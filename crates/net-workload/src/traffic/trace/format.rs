@@ -27,7 +27,8 @@ pub enum Format {
 impl Format {
     /// The one that a file's name suggests.
     pub fn of_name(path: &str) -> Option<Self> {
-        match Path::new(path).extension()?.to_str()?.to_ascii_lowercase().as_str() {
+        let path = path.to_ascii_lowercase();
+        match Path::new(path.trim_end_matches(".gz")).extension()?.to_str()? {
             "goal" => Some(Self::Goal),
             "cm" | "tm" => Some(Self::Htsim),
             "et" => Some(Self::Chakra),

@@ -24,8 +24,8 @@ pub struct Header {
     pub ranks: u32,
     /// The line from which that follows.
     pub ranks_line: u32,
-    /// Whether the file says what the unit of its times is.
-    pub has_own_unit: bool,
+    /// Whether the file says what the unit of its times is, and that of its sizes.
+    pub own_units: [bool; 2],
     pub contents: Contents,
     /// That of the first entry that names the file.
     pub volume: Volume,
@@ -38,6 +38,8 @@ pub struct Contents {
     /// Of the operations that wait for no other.
     pub first_start: Option<Time>,
     pub has_wildcards: bool,
+    /// The highest that a send names.
+    pub last_nic: u16,
     /// Whether anything waits for a flow to finish, and for a message to arrive.
     pub awaits_flows: bool,
     pub awaits_arrivals: bool,
@@ -111,12 +113,12 @@ pub fn encode(action: Action) -> ([u64; 2], [u64; INPUTS]) {
         Action::Barrier { count } => (Kind::Barrier, 0, [count.into(), 0, 0, 0, 0]),
         Action::Multishot => (Kind::Multishot, 0, [0; INPUTS]),
     };
-    ([kind as u64, tag.into()], record)
+    ([kind as u64, tag], record)
 }
 
 #[inline]
 pub fn decode([kind, tag]: [u64; 2], [amount, not_before, peer, cpu, nic]: [u64; INPUTS]) -> Action {
-    let (tag, peer, cpu, nic) = (tag as u32, peer as u32, cpu as u16, nic as u16);
+    let (peer, cpu, nic) = (peer as u32, cpu as u16, nic as u16);
     match Kind::of(kind) {
         Kind::Flow => Action::Flow { to: peer, size: Bytes(amount), not_before: Time(not_before) },
         kind @ (Kind::EagerSend | Kind::RendezvousSend) => {

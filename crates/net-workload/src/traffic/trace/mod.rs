@@ -14,6 +14,7 @@ mod format;
 mod keys;
 mod layout;
 mod matching;
+mod nics;
 mod operation;
 mod order;
 mod outcome;
@@ -64,14 +65,21 @@ impl Trace {
         let is_first = earlier.is_none();
         let schedule = earlier.map_or_else(|| read::compile(&given, format, entry), Ok)?;
         let (header, path) = (*schedule.header(), given.file);
-        if given.time_unit.is_some() && header.has_own_unit {
-            entry.ignore("time_unit", &format!("the heading of {path} has the unit of its times"));
+        let units = [("time", given.time_unit.is_some()), ("size", given.size_unit.is_some())];
+        for ((what, _), _) in
+            units.into_iter().zip(header.own_units).filter(|&((_, is_given), is_own)| is_given && is_own)
+        {
+            entry.ignore(
+                &format!("{what}_unit"),
+                &format!("the heading of {path} has the unit of its {what}s"),
+            );
         }
         if header.contents.operations == 0 {
             let problem = format!("{path} has nothing to run");
             entry.inputs.warn(entry.keys.invalid("file", problem, "check that it was written in full"));
         }
-        let trace = Self { job: program::job(schedule, entry), path, is_first };
+        let nics = nics::seat(given.nics.filter(|_| format == Format::Goal), &header, &path, entry)?;
+        let trace = Self { job: program::job(schedule, nics, entry), path, is_first };
         let may_wait = matches!(format, Format::Goal | Format::Htsim);
         if is_first && may_wait && header.contents.operations <= MOST_PLAYED && !entry.inputs.was_validated()
         {
@@ -118,14 +126,18 @@ impl Trace {
 }
 
 impl Pattern for Trace {
-    type State = Ranks<Progress>;
+    /// A [further nic](nics) has no ranks.
+    type State = Option<Ranks<Progress>>;
 
     fn start(&self, host: &mut dyn Host) -> Option<Self::State> {
-        self.job.start(host)
+        self.job.start(host).map(Some).or(self.job.program.is_further_nic(host).then_some(None))
     }
 
     fn on_timer(&self, ranks: &mut Self::State, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
-        self.job.on_timer(ranks, tag, host)
+        match ranks {
+            Some(ranks) => self.job.on_timer(ranks, tag, host),
+            None => self.job.program.send_posted(tag, host),
+        }
     }
 
     fn on_message(
@@ -135,6 +147,10 @@ impl Pattern for Trace {
         tag: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
+        let Some(ranks) = ranks else {
+            self.job.program.pass_on(OpId(tag), host);
+            return Ok(());
+        };
         self.job.on_message(ranks, source, tag, host)
     }
 
@@ -144,11 +160,11 @@ impl Pattern for Trace {
         sequence: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        self.job.on_acknowledged(ranks, sequence, host)
+        ranks.as_mut().map_or(Ok(()), |ranks| self.job.on_acknowledged(ranks, sequence, host))
     }
 
     fn finish(&self, ranks: &Self::State, tally: &mut Tally) {
-        for rank in ranks.iter() {
+        for rank in ranks.iter().flat_map(Ranks::iter) {
             rank.progress().leave(tally);
             remains::note(tally, Unsettled::Waiting, rank.transfers().map(OpId));
         }

@@ -28,16 +28,17 @@ pub struct Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct Selector {
     pub source: u32,
-    pub tag: u32,
+    pub tag: u64,
 }
 
 impl Selector {
-    /// The wildcard.
-    pub const ANY: u32 = u32::MAX;
+    /// The wildcards.
+    pub const ANY_SOURCE: u32 = u32::MAX;
+    pub const ANY_TAG: u64 = u64::MAX;
 
     /// All those that take a message with this one. The first is itself.
     pub fn widened(self) -> [Self; 4] {
-        let (source, tag) = (Self::ANY, Self::ANY);
+        let (source, tag) = (Self::ANY_SOURCE, Self::ANY_TAG);
         [self, Self { source, ..self }, Self { tag, ..self }, Self { source, tag }]
     }
 }
@@ -54,7 +55,7 @@ pub enum Action {
     Send {
         to: u32,
         size: Bytes,
-        tag: u32,
+        tag: u64,
         eager: bool,
         cpu: u16,
         nic: u16,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Portable, Time};
+use warpsim_model::{Bandwidth, Bytes, Portable, Time};
 
 use super::matching::{Matching, Posted};
 use super::operation::{Action, Milestone, OpId};
@@ -135,6 +135,7 @@ impl<'a> Order<'a> {
             News::Message(op) => self.on_message(OpId(op)),
             News::Notice(number) => match Notice::of(number) {
                 (Notice::Taken, op) => self.reach(op, Milestone::Finished),
+                (Notice::Input, send) if self.schedule.is_send(send) => self.on_message(send),
                 (Notice::Input, op) => self.give_input(op),
                 (Notice::Sent, send) => {
                     for (send, receive) in self.progress.matching.expect(send, self.schedule) {
@@ -151,7 +152,10 @@ impl<'a> Order<'a> {
 
     fn notify(&mut self, notice: Notice, op: OpId) {
         let to = self.replay.rank_for(notice, op);
-        self.hand_out(UNHEEDED, Task::Notify { to, notice: notice.number(op) });
+        self.hand_out(
+            UNHEEDED,
+            Task::Notify { to, notice: notice.number(op), ahead: matches!(notice, Notice::Sent) },
+        );
     }
 
     /// The time of the next root has come, and so of all that have the same.
@@ -207,12 +211,9 @@ impl<'a> Order<'a> {
         let action = self.schedule.action(op);
         let (cpu, port, precedence) = match action {
             Action::Send { cpu, nic, to, size, .. } => {
-                let in_server = self.replay.time_within_server(self.rank, to, size);
-                (
-                    cpu,
-                    Some(in_server.map_or(Resource::Nic(nic), |_| Resource::ScaleUp)),
-                    Precedence::Communication,
-                )
+                let scale_up = Resource::ScaleUp((u32::from(nic) % self.replay.nics) as u16);
+                let port = self.time_within_server(to, nic, size).map_or(Resource::Nic(nic), |_| scale_up);
+                (cpu, Some(port), Precedence::Communication)
             }
             Action::Receive { cpu, .. } => (cpu, None, Precedence::Communication),
             Action::Compute { cpu, time: Time::ZERO } => (cpu, None, Precedence::EmptyComputation),
@@ -267,10 +268,15 @@ impl<'a> Order<'a> {
         }
     }
 
+    fn time_within_server(&self, to: u32, nic: u16, size: Bytes) -> Option<Time> {
+        let [from, to] = [self.rank, to].map(|rank| self.replay.place_of(rank, nic));
+        self.replay.time_within_server(from, to, size)
+    }
+
     fn grant(&mut self, op: OpId, action: Action, needs: Needs) {
         let held_for = match action {
-            Action::Send { to, size, .. } => {
-                let in_server = self.replay.time_within_server(self.rank, to, size);
+            Action::Send { to, size, nic, .. } => {
+                let in_server = self.time_within_server(to, nic, size);
                 in_server.unwrap_or_else(|| self.replay.wire_time(size, self.progress.turn.bandwidth))
             }
             Action::Compute { time, .. } => time,
@@ -290,9 +296,13 @@ impl<'a> Order<'a> {
                     false => self.hand_out(UNHEEDED, Task::Send { to, size, tag }),
                 }
             }
-            Action::Send { to, size, eager, .. } => {
+            Action::Send { to, size, eager, nic, .. } => {
                 self.notify(Notice::Sent, op);
-                self.hand_out(if eager { op.0 } else { UNHEEDED }, Task::Send { to, size, tag });
+                let task = match self.replay.place_of(self.rank, nic) {
+                    own if own == self.rank => Task::Send { to, size, tag },
+                    further => Task::Notify { to: further, notice: Notice::Sent.number(op), ahead: false },
+                };
+                self.hand_out(if eager { op.0 } else { UNHEEDED }, task);
             }
             Action::Receive { selector, .. } => {
                 if let Some(send) = self.progress.matching.post((op, self.now), selector, self.schedule) {

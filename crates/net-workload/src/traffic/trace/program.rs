@@ -2,19 +2,21 @@
 
 use warpsim_model::{Random, Time};
 
-use super::operation::OpId;
+use super::operation::{Action, OpId};
 use super::order::{Order, Progress};
 use super::replay::{Notice, Replay};
 use super::schedule::Schedule;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::host::Host;
 use crate::traffic::job::{Job, News, Program, Task};
+use crate::traffic::members::Members;
 use crate::traffic::volume::Volume;
 
-pub fn job(schedule: Schedule, entry: &Blueprint) -> Job<Replay> {
+pub fn job(schedule: Schedule, nics: (u32, Members), entry: &Blueprint) -> Job<Replay> {
     let (ranks, volume) = (schedule.header().ranks, schedule.header().volume);
     let volume = Volume { start: entry.start, end: entry.start + (volume.end - volume.start), ..volume };
-    let job = Job::new(Replay::new(schedule, entry), ranks, 1, volume, entry);
+    let mut job = Job::new(Replay::new(schedule, nics, entry), ranks, 1, volume, entry);
+    job.members = job.program.members.clone();
     // It has no collectives, so it copies only between the ranks of an endpoint.
     entry.is_job.set(entry.members.slots().are_several());
     entry.allow_shared_endpoints();
@@ -69,7 +71,9 @@ impl Program for Replay {
         // In most traces a third of the operations or more are sends.
         (0..count.min(32)).find_map(|_| {
             let op = OpId(random.below(count) as u32);
-            Some((self.schedule.rank(op), self.schedule.action(op).message()?.0))
+            let action = self.schedule.action(op);
+            let nic = if let Action::Send { nic, .. } = action { nic } else { 0 };
+            Some((self.place_of(self.schedule.rank(op), nic), self.place_of(action.message()?.0, nic)))
         })
     }
 }

@@ -81,7 +81,7 @@ struct Node {
 struct EndKey {
     sends: bool,
     peer: u32,
-    tag: u32,
+    tag: u64,
 }
 
 struct End {

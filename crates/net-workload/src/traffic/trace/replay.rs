@@ -12,7 +12,9 @@ use crate::traffic::volume::LONGEST;
 
 pub struct Replay {
     pub schedule: Schedule,
+    /// See [`nics::seat`](super::nics::seat).
     pub members: Members,
+    pub nics: u32,
     servers: Servers,
     costs: HostCosts,
     /// Of the transport.
@@ -26,9 +28,9 @@ pub struct Replay {
 pub enum Notice {
     /// Its message has been taken, so it has finished.
     Taken,
-    /// Something that it waits for has happened.
+    /// Something that it waits for has happened. Or it is a send, whose message has come to a further nic.
     Input,
-    /// It is a send that has started. This gives messages their order.
+    /// It is a send that has started. This gives messages their order, and posts one to a further nic.
     Sent,
 }
 
@@ -44,10 +46,11 @@ impl Notice {
 }
 
 impl Replay {
-    pub fn new(schedule: Schedule, entry: &Blueprint) -> Self {
+    pub fn new(schedule: Schedule, (nics, members): (u32, Members), entry: &Blueprint) -> Self {
         Self {
             schedule,
-            members: entry.members.clone(),
+            members,
+            nics,
             servers: entry.servers().clone(),
             costs: *entry.host_costs(),
             mtu: entry.mtu(),

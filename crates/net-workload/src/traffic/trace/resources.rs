@@ -12,8 +12,8 @@ use super::operation::OpId;
 pub enum Resource {
     Cpu(u16),
     Nic(u16),
-    /// The port on its server's scale-up switch.
-    ScaleUp,
+    /// The port of one of its endpoints on its server's scale-up switch.
+    ScaleUp(u16),
 }
 
 /// What must be free for an operation to start. Those with the same needs wait in one line.

@@ -191,7 +191,7 @@ impl Schedule {
         let place = self.place(op);
         let [kind, tag] = self.row::<2>(Table::Envelopes, place).cells();
         matches!(Kind::of(kind), Kind::EagerSend | Kind::RendezvousSend)
-            .then_some(Selector { source: place.rank, tag: tag as u32 })
+            .then_some(Selector { source: place.rank, tag })
     }
 
     /// Whether it is a send that finishes only when a receive has taken its message.

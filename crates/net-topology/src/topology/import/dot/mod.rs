@@ -5,6 +5,7 @@ mod syntax;
 
 use self::flatten::Flattened;
 use self::syntax::FORM;
+use super::Options;
 use super::attributed::Graph;
 use super::builder::Builder;
 use crate::text_file::{self, Flaw, at};
@@ -17,10 +18,10 @@ pub fn begins(text: &str) -> bool {
     (["graph", "digraph", "strict"].contains(&word) || word.starts_with("/*")) && text.contains('{')
 }
 
-pub fn parse(text: &str, endpoint_prefix: Option<&str>) -> Result<Builder, Flaw> {
+pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
     let parsed = syntax::parse(text)?;
     let Flattened { nodes, edges, .. } = Flattened::new(&parsed, text)?;
-    let mut graph = Graph::new(endpoint_prefix);
+    let mut graph = Graph::new(options);
     for node in &nodes {
         graph.add_node(&node.is, &node.attributes(), node.line).map_err(at(node.line, FORM))?;
     }

@@ -12,6 +12,8 @@ const LOOK_AHEAD: u32 = 64;
 
 pub struct Files {
     stem: String,
+    /// What follows each file's usual name: `.gz`, or nothing.
+    ending: &'static str,
     /// How many ranks have one.
     pub ranks: u32,
     /// The ranks of each process group, by its name.
@@ -22,14 +24,15 @@ impl Files {
     /// `path` is that of rank 0's file.
     pub fn find(path: &str, entry: &mut Blueprint) -> Result<Self, Invalid> {
         let keys = entry.keys;
-        let stem = path.strip_suffix(".0.et").ok_or_else(|| {
+        let (plain, ending) = path.strip_suffix(".gz").map_or((path, ""), |plain| (plain, ".gz"));
+        let stem = plain.strip_suffix(".0.et").ok_or_else(|| {
             keys.invalid(
                 "file",
                 format!("{path} is not the file of rank 0"),
                 "name the one that ends in `.0.et`",
             )
         })?;
-        let mut files = Self { stem: stem.to_owned(), ranks: 1, groups: BTreeMap::new() };
+        let mut files = Self { stem: stem.to_owned(), ending, ranks: 1, groups: BTreeMap::new() };
         let mut exists = |files: &Self, rank| {
             !entry
                 .inputs
@@ -68,7 +71,7 @@ impl Files {
     }
 
     pub fn path(&self, rank: u32) -> String {
-        format!("{}.{rank}.et", self.stem)
+        format!("{}.{rank}.et{}", self.stem, self.ending)
     }
 
     pub fn path_of_groups(&self) -> String {
@@ -92,7 +95,13 @@ impl Files {
             let fix = "list each group's ranks once, as in {\"1\": [0, 1]}, and have a file for each of them";
             keys.invalid("file", format!("{path}: {problem}"), fix)
         };
-        let text = match entry.inputs.read(&path) {
+        let read = entry.inputs.read(&path).or_else(|error| match error.kind() {
+            ErrorKind::NotFound if !self.ending.is_empty() => {
+                entry.inputs.read(&format!("{path}{}", self.ending))
+            }
+            _ => Err(error),
+        });
+        let text = match read {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             read => read.map_err(|error| refuse(error.to_string()))?,
         };

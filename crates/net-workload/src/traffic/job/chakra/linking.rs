@@ -70,6 +70,8 @@ struct Linker<'a> {
     listed: BTreeMap<(Channel, u32, bool), usize>,
     next_tag: u32,
     alltoalls: Alltoalls,
+    /// The first of any rank.
+    lost_wait: Option<String>,
 }
 
 pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
@@ -90,6 +92,11 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
     let is_alone = files.ranks == 1 && linker.meetings.is_empty();
     files.check_count(is_alone || linker.groups.tell_the_count(), entry)?;
     linker.work.check_rates(entry)?;
+    if let Some(problem) = linker.lost_wait {
+        let fix = "PyTorch records few waits between streams, so the job will seem less sensitive to the network than it \
+                   is; add them to the nodes' `data_deps`";
+        entry.inputs.warn(keys.invalid("file", problem, fix));
+    }
     linker.graph.outline.members = linker.groups.members;
     Ok(linker.graph)
 }
@@ -114,6 +121,7 @@ impl<'a> Linker<'a> {
             listed: BTreeMap::new(),
             next_tag: 0,
             alltoalls,
+            lost_wait: None,
         };
         let (work, entry) = (linker.work, RefCell::new(entry));
         batches::map(
@@ -129,7 +137,10 @@ impl<'a> Linker<'a> {
     }
 
     fn add_rank(&mut self, trace: RankTrace, entry: &Blueprint) -> Result<(), Flaw> {
-        let (RankTrace { rank, steps, listed, dependencies, groups, work }, files) = (trace, self.files);
+        let (RankTrace { rank, steps, listed, dependencies, groups, work, lost_wait }, files) =
+            (trace, self.files);
+        self.lost_wait =
+            self.lost_wait.take().or(lost_wait.map(|node| format!("{}, {node}", files.path(rank))));
         let blame = |node: String, flaw: Flaw| flaw.at(&format!("{}, {node}", files.path(rank)));
         self.groups.begin_rank(groups).map_err(|(node, flaw)| blame(node, flaw))?;
         self.work.merge(&work);

@@ -52,6 +52,31 @@ pub fn stream(node: &Node) -> Option<u64> {
     node.number("stream").ok()?.filter(|&stream| stream != 0 && node.is_on_host() == Ok(false))
 }
 
+/// The first node whose wait for the network the file does not record, and what is wrong with it. `dependencies` are the
+/// file's own, in order: the places of a node and of one that waits for it.
+pub fn lost_wait(nodes: &[Node], dependencies: &[(u32, u32)]) -> Option<String> {
+    let first = nodes.iter().position(Node::communicates)?;
+    let last_local = nodes.iter().rposition(|node| !node.communicates())?;
+    let is_awaited = |place: usize| {
+        let waiters = &dependencies[dependencies.partition_point(|&(on, _)| (on as usize) < place)..];
+        let mut waiters = waiters.iter().take_while(|&&(on, _)| on as usize == place);
+        waiters.any(|&(_, waiter)| !nodes[waiter as usize].communicates())
+    };
+    (first..=last_local).find_map(|place| {
+        let node = &nodes[place];
+        let problem = match node.communicates() {
+            true if !is_awaited(place) => {
+                "no computation waits for it, so it may overlap more than it really did"
+            }
+            false if node.name.ends_with("Synchronize") => {
+                "it keeps its recorded wait, however fast the network is"
+            }
+            _ => return None,
+        };
+        Some(format!("{}: {problem}", node.describe()))
+    })
+}
+
 /// Refuses a trace of the host alone, which would run with none of its communication.
 pub fn check_kernels(nodes: &[Node]) -> Result<(), (&Node, Flaw)> {
     match nodes.iter().find(|node| node.name.starts_with("nccl:")) {

@@ -23,6 +23,8 @@ pub struct RankTrace {
     pub groups: Vec<(String, ProcessGroup)>,
     /// It knows which rates were needed.
     pub work: Work,
+    /// See [`pytorch::lost_wait`].
+    pub lost_wait: Option<String>,
 }
 
 pub struct Step {
@@ -74,6 +76,7 @@ impl RankTrace {
             found.push((task, is_message.then(|| pytorch::peer(node, &file))));
         }
         dependencies.sort_unstable();
+        let lost_wait = is_from_pytorch.then(|| pytorch::lost_wait(&nodes, &dependencies)).flatten();
         dependencies.extend(within_streams(&nodes, &dependencies));
         dependencies.sort_unstable();
         let inputs = count_inputs(nodes.len(), &dependencies);
@@ -83,7 +86,7 @@ impl RankTrace {
             inputs,
             part: task.map_or_else(|| Part::Communication(Box::new((node, peer.flatten()))), Part::Local),
         });
-        Ok(Self { rank, steps: steps.collect(), listed, dependencies, groups, work })
+        Ok(Self { rank, steps: steps.collect(), listed, dependencies, groups, work, lost_wait })
     }
 }
 

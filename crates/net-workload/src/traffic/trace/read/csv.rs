@@ -6,15 +6,14 @@ use super::draft::Draft;
 use super::fields::{Terms, whole};
 use super::pieces::{Piece, Text};
 use super::spool::{Flow, Flows};
-use crate::table_file::unit_hints::Hint;
-use crate::table_file::{Column, Row, Rows, Table, cell};
+use crate::table_file::{Column, Marks, Row, Rows, Table, cell, undeclared};
 use crate::text_file::{Flaw, at};
 use crate::traffic::batches;
 
 const FORM: &str =
     "write a message a line, as `time_ps,source,destination,bytes`, or name the file's `format`";
-const UNITS: &str =
-    "put the unit in the heading, as in `time_ns` and `size_KiB`, or give the trace a `time_unit`";
+const UNITS: &str = "put the units in a heading, as in `time_ns,source,destination,bytes` or `size_KiB`, or give the \
+                     trace a `time_unit` and a `size_unit`";
 
 const OF_MESSAGES: &[&str] = &["message", "msg", "flow", "in"];
 const OF_RANKS: &[&str] = &["rank", "endpoint", "host", "node", "gpu", "id"];
@@ -51,50 +50,60 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
     let mut table = Table::open(&first.text, &COLUMNS)?;
     let (mut width, mut time_unit, mut size_unit) = (COLUMNS.len(), None, None);
     if let Some(heading) = &table.heading {
-        (width, time_unit, size_unit) = (heading.cells.len(), heading.unit(TIME), heading.unit(SIZE));
+        (width, time_unit, size_unit) =
+            (heading.cells.len(), heading.unit(TIME), heading.unit_of_sizes(SIZE));
         if time_unit.is_none() && !terms.is_time_unit_given {
             let problem = "the heading has no `time_ps`, nor a time in another known unit";
             return Err(at(heading.line, UNITS)(problem.into()));
         }
-        table.check_units(&[SIZE], UNITS)?;
+        if size_unit.or(terms.size_unit).is_none() {
+            table.check_units(&[SIZE], UNITS)?;
+            table.check_columns_of_units(&COLUMNS[SIZE], UNITS)?;
+        }
     } else {
         table.titles.iter().rev().try_for_each(|title| check_title(&title.row()))?;
     }
-    let mut doubts_points = [table.doubts_points_in_counts(); 4];
-    doubts_points[TIME] = table.doubts_points();
+    let own_units = [time_unit.is_some(), size_unit.is_some()];
+    let (size_unit, of_quantities) = (size_unit.or(terms.size_unit), table.marks());
+    let mut marks = [table.marks_of_counts(of_quantities); 4];
+    marks[TIME] = of_quantities;
     if size_unit.is_some_and(|unit| unit > 1) {
-        doubts_points[SIZE] = doubts_points[TIME];
+        marks[SIZE] = of_quantities;
     }
-    let places = table.places().map(|place| place.expect("all columns are required"));
-    let says_bytes =
-        table.heading.as_ref().is_some_and(|it| it.cells[places[SIZE]].to_lowercase().contains("byte"));
-    let has_units =
-        [(TIME, time_unit.is_some() || terms.is_time_unit_given), (SIZE, size_unit.is_some() || says_bytes)];
-    let bare = has_units.into_iter().filter(|&(_, has_unit)| !has_unit);
-    let hints =
-        bare.filter_map(|(column, _)| Some((column, table.unit_hint(&first.text, &COLUMNS[column])?)));
+    let has_units = [(TIME, time_unit.is_some() || terms.is_time_unit_given), (SIZE, size_unit.is_some())];
     let reader = Reader {
         terms: Terms { time_unit: time_unit.map_or(terms.time_unit, Time), ..*terms },
-        places,
-        hints: hints.collect(),
+        places: table.places().map(|place| place.expect("all columns are required")),
+        undeclared: has_units
+            .into_iter()
+            .filter(|&(_, has_unit)| !has_unit)
+            .map(|(column, _)| column)
+            .collect(),
         width,
         size_unit: size_unit.unwrap_or(1),
-        doubts_points,
+        marks,
         heading: table.heading.as_ref().map(|heading| heading.cells.clone()),
     };
     let mut flows = Flows::new(terms.endpoints);
     let earliest = reader.read(&mut table.rows)?;
-    if let Some(title) = table.titles.first().filter(|_| table.heading.is_none() && earliest.is_empty()) {
+    if let Some(title) = table.titles.first().filter(|_| table.heading.is_none() && earliest.flows.is_empty())
+    {
         return Err(at(title.line, FORM)("neither this nor any later line is a heading or a message".into()));
     }
-    flows.extend(earliest);
+    let (mut bare, mut remark) = (None, None);
+    let mut add = |batch: Batch| {
+        (bare, remark) = (bare.or(batch.bare), remark.or(batch.remark));
+        flows.extend(batch.flows);
+        bare.zip(remark).map_or(Ok(()), |((line, column), remark)| {
+            Err(undeclared(COLUMNS[column].names[1], line, remark, UNITS))
+        })
+    };
+    add(earliest)?;
     let read = |piece: Piece| reader.read(&mut table.continued(&piece.text, piece.lines_before, &COLUMNS)?);
-    batches::map(others, Piece::bytes, read, |more| {
-        flows.extend(more);
-        Ok(())
-    })?;
+    batches::map(others, Piece::bytes, read, add)?;
     let mut draft = flows.compile(terms.mtu)?;
-    draft.has_own_unit = time_unit.is_some();
+    draft.own_units = own_units;
+    draft.warnings.extend(table.unused(|_| false));
     Ok(draft)
 }
 
@@ -125,40 +134,39 @@ fn check_title(title: &Row) -> Result<(), Flaw> {
 struct Reader {
     terms: Terms,
     places: [usize; 4],
-    /// For the columns whose bare numbers may be in another unit than the least.
-    hints: Vec<(usize, Hint)>,
+    /// The columns whose unit neither the heading nor the scenario gives.
+    undeclared: Vec<usize>,
     width: usize,
     size_unit: u64,
     /// For each column.
-    doubts_points: [bool; 4],
+    marks: [Marks; 4],
     heading: Option<Vec<String>>,
 }
 
+/// What some rows have.
+struct Batch {
+    /// Each with its source.
+    flows: Vec<(u32, Flow)>,
+    /// The line and the column of the first number that has no unit.
+    bare: Option<(u32, usize)>,
+    remark: Option<u32>,
+}
+
 impl Reader {
-    /// The messages of all the rows that are left, each with its source.
-    fn read(&self, rows: &mut Rows) -> Result<Vec<(u32, Flow)>, Flaw> {
-        let mut flows = Vec::new();
+    /// All the rows that are left.
+    fn read(&self, rows: &mut Rows) -> Result<Batch, Flaw> {
+        let (mut flows, mut bare) = (Vec::new(), None);
         while let Some(row) = rows.next()? {
             // Files that were joined have a heading each.
             if self.heading.as_ref().is_none_or(|heading| heading[..] != row.cells[..row.width()]) {
-                self.check_hints(&row)?;
                 let (from, flow) = self.flow(&row).map_err(at(row.line, FORM))?;
                 self.terms.seat(from.max(flow.to) + 1, row.line)?;
                 flows.push((from, flow));
+                let is_bare = |&&column: &&usize| cell::lacks_a_unit(row.cells[self.places[column]]);
+                bare = bare.or_else(|| Some((row.line, *self.undeclared.iter().find(is_bare)?)));
             }
         }
-        Ok(flows)
-    }
-
-    fn check_hints(&self, row: &Row) -> Result<(), Flaw> {
-        let is_bare = |column: usize| {
-            let cell = row.cell(Some(self.places[column]));
-            cell != "0" && cell.ends_with(|c: char| c.is_ascii_digit())
-        };
-        self.hints.iter().find(|hint| is_bare(hint.0)).map_or(Ok(()), |(column, (line, words))| {
-            let what = COLUMNS[*column].names[1];
-            Err(at(*line, UNITS)(format!("`{words:.40}` may give the unit of the {what}s")))
-        })
+        Ok(Batch { flows, bare, remark: rows.remark })
     }
 
     fn flow(&self, row: &Row) -> Result<(u32, Flow), String> {
@@ -167,7 +175,7 @@ impl Reader {
         }
         let cell = |column: usize| match row.cells[self.places[column]] {
             "" => Err(format!("its `{}` is empty", COLUMNS[column].names[0])),
-            cell => cell::with_point(cell, self.doubts_points[column]),
+            cell => self.marks[column].read(cell),
         };
         let rank = |column| whole(Some(&cell(column)?), "a rank", 0..=u32::MAX - 1);
         let (not_before, from, to) = (self.terms.time(Some(&cell(TIME)?))?, rank(1)?, rank(2)?);

@@ -15,7 +15,7 @@ use crate::traffic::volume::Volume;
 pub struct Draft {
     ranks: u32,
     ranks_line: u32,
-    pub has_own_unit: bool,
+    pub own_units: [bool; 2],
     /// Of what the file asks for, and is left out.
     pub warnings: Vec<Flaw>,
     contents: Contents,
@@ -51,6 +51,7 @@ impl Draft {
         self.work.push(work);
         self.contents.operations += contents.operations;
         self.contents.first_start = self.contents.first_start.into_iter().chain(contents.first_start).min();
+        self.contents.last_nic = self.contents.last_nic.max(contents.last_nic);
         self.contents.has_wildcards |= contents.has_wildcards;
         self.contents.awaits_flows |= contents.awaits_flows;
         self.contents.awaits_arrivals |= contents.awaits_arrivals;
@@ -59,14 +60,14 @@ impl Draft {
 
     pub fn into_bytes(self, format: Format, entry: &Blueprint) -> Result<Vec<u8>, Invalid> {
         let volume = self.volume(entry)?;
-        let Self { ranks, ranks_line, has_own_unit, contents, mut extents, tables, .. } = self;
+        let Self { ranks, ranks_line, own_units, contents, mut extents, tables, .. } = self;
         let before = |table: usize| tables[..table].iter().map(Vec::len).sum::<usize>();
         let (starts, mut first): ([_; TABLES], _) = (std::array::from_fn(before), 0);
         for extent in &mut extents {
             first += std::mem::replace(&mut extent.first_operation, first);
             extent.tables.iter_mut().zip(starts).for_each(|(own, start)| *own += start);
         }
-        let header = Header { format, ranks, ranks_line, has_own_unit, contents, volume };
+        let header = Header { format, ranks, ranks_line, own_units, contents, volume };
         let index = postcard::to_stdvec(&Index { header, extents }).expect("it is plain data");
         // Its pages take no memory until they are written.
         let mut bytes = vec![0; index.len() + before(TABLES) + PADDING];

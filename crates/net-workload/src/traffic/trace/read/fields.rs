@@ -20,6 +20,7 @@ pub struct Terms {
     pub endpoints: u32,
     pub time_unit: Time,
     pub is_time_unit_given: bool,
+    pub size_unit: Option<u64>,
     pub largest_message: Bytes,
     pub eager_limit: Bytes,
     pub mtu: Bytes,
@@ -36,8 +37,12 @@ impl Terms {
                 entry.keys.invalid("time_unit", format!("\"{unit}\" is not a unit of time"), fix)
             })
         })?;
+        let size_unit = given
+            .size_unit
+            .map(|unit| entry.keys.within("size_unit", unit, Bytes(1)..=entry.largest_message()));
         Ok(Self {
             endpoints: entry.members.count,
+            size_unit: size_unit.transpose()?.map(|unit| unit.0),
             time_unit,
             is_time_unit_given: given.time_unit.is_some(),
             largest_message: entry.largest_message(),

@@ -202,7 +202,7 @@ impl<'a> Reader<'a> {
                 let size = self.size("to")?;
                 let to = fields::rank(self.word(), ranks)?;
                 let (tag, cpu, nic) = self.attributes()?;
-                if tag == Selector::ANY {
+                if tag == Selector::ANY_TAG {
                     return Err("only a receive can have a wildcard for its tag".into());
                 }
                 // A message needs a packet, and a packet without payload would be an acknowledgement.
@@ -212,7 +212,7 @@ impl<'a> Reader<'a> {
             Some("recv") => {
                 self.size("from")?;
                 let source = match self.word() {
-                    Some("-1") => Selector::ANY,
+                    Some("-1") => Selector::ANY_SOURCE,
                     word => fields::rank(word, ranks)?,
                 };
                 let (tag, cpu, _) = self.attributes()?;
@@ -232,12 +232,12 @@ impl<'a> Reader<'a> {
     }
 
     /// The rest of the line: its `tag`, `cpu` and `nic`.
-    fn attributes(&mut self) -> Result<(u32, u16, u16), String> {
+    fn attributes(&mut self) -> Result<(u64, u16, u16), String> {
         let (mut tag, mut cpu, mut nic) = (0, 0, 0);
         while let Some(key) = self.word() {
             match (key, self.word()) {
-                ("tag", Some("-1")) => tag = Selector::ANY,
-                ("tag", value) => tag = whole(value, "a tag", 0..=u32::MAX)?,
+                ("tag", Some("-1")) => tag = Selector::ANY_TAG,
+                ("tag", value) => tag = whole(value, "a tag", 0..=Selector::ANY_TAG)?,
                 ("cpu", value) => cpu = whole(value, "the number of a cpu", 0..=u16::MAX)?,
                 ("nic", value) => nic = whole(value, "the number of a nic", 0..=u16::MAX)?,
                 _ => return Err(unexpected(Some(key), "`tag`, `cpu`, `nic` or the end of the line")),

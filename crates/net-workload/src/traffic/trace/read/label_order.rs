@@ -30,5 +30,5 @@ fn numbers(label: &str) -> impl Iterator<Item = (usize, &str)> {
 /// each other do not all begin with the same one. Wildcards come last.
 fn without_label(action: Action, rank: u32) -> impl Ord {
     let ([kind, tag], [amount, _, peer, cpu, nic]) = layout::encode(action);
-    (peer as u32 == Selector::ANY, (peer as u32).wrapping_sub(rank + 1), [tag, amount, cpu, nic, kind])
+    (peer as u32 == Selector::ANY_SOURCE, (peer as u32).wrapping_sub(rank + 1), [tag, amount, cpu, nic, kind])
 }

@@ -23,13 +23,20 @@ const UNIT: &str = "give the trace `time_unit = \"us\"` for the matrices of uet-
 /// The keys of the header that count lines.
 const COUNTED: [&str; 3] = ["Connections", "Triggers", "Failures"];
 
+/// The keys of a flow that change nothing, each with what to do instead.
+const LEFT_OUT: [(&str, &str); 3] = [
+    ("prio", "all flows have the entry's `class`, so give each priority a file and an entry of its own"),
+    ("msg", "each flow is one message, on a connection of its own"),
+    ("addon", "each flow has a connection of its own"),
+];
+
 type Words<'a> = std::iter::Peekable<std::str::SplitWhitespace<'a>>;
 
 enum Line {
     /// One of [`COUNTED`], and its count.
     Header(usize, u32),
-    /// With its source.
-    Flow(u32, Connection),
+    /// With its source, and which of [`LEFT_OUT`] it has.
+    Flow(u32, Connection, [bool; 3]),
     /// Its id, and [its count](Trigger::count).
     Trigger(u32, u32),
     Failure,
@@ -68,6 +75,8 @@ struct Matrix {
     declared: [Option<(u32, u32)>; 3],
     found: [u32; 3],
     first_failure: Option<u32>,
+    /// The first line that has each of [`LEFT_OUT`].
+    left_out: [Option<u32>; 3],
 }
 
 pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
@@ -78,8 +87,15 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
         lines.map(|(line, text)| Ok((line, parse_line(line, text, ranks, terms)?))).collect()
     };
     let (triggers, by_id, declared, found) = Default::default();
-    let mut matrix =
-        Matrix { flows: Spool::new(ranks), triggers, by_id, declared, found, first_failure: None };
+    let mut matrix = Matrix {
+        flows: Spool::new(ranks),
+        triggers,
+        by_id,
+        declared,
+        found,
+        first_failure: None,
+        left_out: [None; 3],
+    };
     batches::map([first].into_iter().chain(others), Piece::bytes, read, |lines| {
         lines.into_iter().try_for_each(|(line, content)| matrix.add(line, content))
     })?;
@@ -89,6 +105,10 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
         let problem = "failures are left out, since they name the links of htsim's own fat tree";
         at(line, "add a `link-down` to [[faults]] for each")(problem.into())
     }));
+    let left_out = LEFT_OUT.iter().zip(matrix.left_out);
+    draft.warnings.extend(
+        left_out.filter_map(|((key, fix), line)| Some(at(line?, fix)(format!("`{key}` is not used")))),
+    );
     matrix.compile(draft, terms)
 }
 
@@ -114,10 +134,10 @@ fn parse_line(line: u32, text: &str, ranks: u32, terms: &Terms) -> Result<Line, 
         let rank = |word| fields::rank(Some(word), ranks).map_err(at(line, FLOW));
         let (from, to) = (rank(ends.0)?, rank(ends.1)?);
         match connection(to, words, line, terms).map_err(at(line, FLOW))? {
-            (_, true) if !terms.is_time_unit_given => {
+            (_, true, _) if !terms.is_time_unit_given => {
                 Err(at(line, UNIT)("the unit of its `start` is not known".into()))
             }
-            (connection, _) => Ok(Line::Flow(from, connection)),
+            (connection, _, left_out) => Ok(Line::Flow(from, connection, left_out)),
         }
     } else if first == "trigger" {
         trigger(words).map_err(at(line, TRIGGER))
@@ -152,11 +172,18 @@ fn id(word: Option<&str>) -> Result<u32, String> {
     whole(word, "an id", 1..=u32::MAX)
 }
 
-/// It also says whether its start needs a unit.
-fn connection(to: u32, mut words: Words, line: u32, terms: &Terms) -> Result<(Connection, bool), String> {
+/// It also says whether its start needs a unit, and which of [`LEFT_OUT`] it has.
+fn connection(
+    to: u32,
+    mut words: Words,
+    line: u32,
+    terms: &Terms,
+) -> Result<(Connection, bool, [bool; 3]), String> {
     let (mut number, mut start, mut size, mut needs_unit) = (None, None, None, false);
     let (mut awaited, mut sent, mut received) = (None, None, None);
+    let mut left_out = [false; 3];
     while let Some(key) = words.next() {
+        left_out.iter_mut().zip(LEFT_OUT).for_each(|(has_it, (name, _))| *has_it |= key == name);
         match key {
             "id" => number = Some(id(words.next())?),
             "start" => {
@@ -179,7 +206,7 @@ fn connection(to: u32, mut words: Words, line: u32, terms: &Terms) -> Result<(Co
     }
     let size = size.ok_or_else(|| unexpected(None, "`size`"))?;
     let flow = Flow { to, size, not_before: start.unwrap_or_default(), line };
-    Ok((Connection { flow, id: number, awaited, sent, received }, needs_unit))
+    Ok((Connection { flow, id: number, awaited, sent, received }, needs_unit, left_out))
 }
 
 fn trigger(mut words: Words) -> Result<Line, String> {
@@ -204,7 +231,9 @@ impl Matrix {
     fn add(&mut self, line: u32, content: Line) -> Result<(), Flaw> {
         match content {
             Line::Header(key, count) => self.declared[key] = Some((line, count)),
-            Line::Flow(from, connection @ Connection { awaited, sent, received, .. }) => {
+            Line::Flow(from, connection @ Connection { awaited, sent, received, .. }, left_out) => {
+                self.left_out =
+                    std::array::from_fn(|key| self.left_out[key].or(left_out[key].then_some(line)));
                 let place = self.flows.push(from, &connection);
                 awaited.into_iter().for_each(|id| self.trigger(id, line).waiters.push(place));
                 sent.into_iter().chain(received).for_each(|id| self.trigger(id, line).inputs += 1);

@@ -73,7 +73,8 @@ pub fn compile(given: &TraceKeys, format: Format, entry: &mut Blueprint) -> Resu
 
 /// All of an entry that its schedule depends on.
 fn key(given: &TraceKeys) -> String {
-    format!("trace {:?}", (&given.file, given.format(), &given.time_unit, given.eager_limit.map(|it| it.0)))
+    let sizes = [given.size_unit, given.eager_limit].map(|size| size.map(|it| it.0));
+    format!("trace {:?}", (&given.file, given.format(), &given.time_unit, sizes))
 }
 
 fn with_text<T>(

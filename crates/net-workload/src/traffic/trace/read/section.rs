@@ -82,10 +82,14 @@ impl Compiler {
                 work.last_start = work.last_start.max(action.not_before());
             }
             Action::Receive { selector, .. } => {
-                contents.has_wildcards |= selector.source.max(selector.tag) == Selector::ANY
+                contents.has_wildcards |=
+                    selector.source == Selector::ANY_SOURCE || selector.tag == Selector::ANY_TAG
             }
             Action::Compute { time, cpu: 0 } => work.computing += time.0 as f64,
             _ => {}
+        }
+        if let Action::Send { nic, .. } = action {
+            contents.last_nic = contents.last_nic.max(nic);
         }
         if !action.is_trigger() {
             contents.operations += 1;
