@@ -121,6 +121,7 @@ Some things that the entries take for granted:
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
 - [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
 - [Reading files as people save them](reading-files.md): one reader of tables, routers' own numbers and names, and importers.
+- [Readers that do not guess](declared-tables.md): units, spacing and cables are declared; gzip; a GOAL rank's nics; the delay of notices.
 - [Kinds that another crate can add](kinds.md): built-in topologies, rules and patterns use the same traits as a user's.
 
 ## Helping the user

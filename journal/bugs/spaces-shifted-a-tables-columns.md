@@ -1,5 +1,7 @@
 # Tables that spaces part were read in the wrong columns
 
+**Replaced** by [readers that do not guess](../declared-tables.md).
+
 **Found by** an independent test of the readers. 0.2.0 had it too.
 
 **How it showed.** Under `From To Link Speed` every speed was dropped, and a run came out 3.5 times too fast. An empty latency made the speed a latency. R's numbers of rows became endpoints. None had a warning.

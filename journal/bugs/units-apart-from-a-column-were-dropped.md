@@ -1,5 +1,7 @@
 # A unit in a title, a comment or a column of its own was dropped
 
+**Replaced** by [readers that do not guess](../declared-tables.md).
+
 **Found by** an independent test of the readers. 0.2.0 had it too.
 
 **How it showed.** Under `# times in us, sizes in kB`, a list of messages sent 30 bytes for 30,000, with no warning. So did a column `unit`, in a distribution too.

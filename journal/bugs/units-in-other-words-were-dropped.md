@@ -1,5 +1,7 @@
 # A unit was dropped if its comment was worded otherwise
 
+**Replaced** by [readers that do not guess](../declared-tables.md).
+
 **Found by** an independent test of the readers.
 
 **How it showed.** Under `# times in us, 4 ranks` or `# microsecond timestamps`, times were picoseconds.

@@ -22,7 +22,7 @@ mod sweep;
 mod table;
 mod unreadable;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -45,6 +45,15 @@ pub struct Study {
     dictionary: Dictionary,
     /// The runs of sweeps that are left out, because they are not over.
     pending: Vec<Source>,
+    searches: Vec<Search>,
+    defaults: BTreeMap<String, String>,
+}
+
+/// What `saturate` has found.
+#[derive(Serialize)]
+struct Search {
+    name: String,
+    found: serde_json::Value,
 }
 
 #[derive(Serialize)]
@@ -58,12 +67,19 @@ impl Study {
     /// Reads the folders of runs and of sweeps.
     pub fn read(folders: &[PathBuf], take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let (mut titles, mut sources, mut pending) = (Vec::new(), Vec::new(), Vec::new());
+        let mut searches = Vec::new();
         let folders = &distinct(folders)?;
         for folder in folders {
             let name = name_among(folder, folders);
             if let Some(sweep) = Sweep::read(folder)? {
-                titles.push(format!("Sweep of {}", sweep.scenario));
-                for source in sweep.sources(folder, if folders.len() > 1 { &name } else { "" }) {
+                let name = if folders.len() > 1 { name } else { String::new() };
+                titles.push(format!(
+                    "{} of {}",
+                    if sweep.is_search() { "Saturation" } else { "Sweep" },
+                    sweep.scenario
+                ));
+                searches.extend(Sweep::findings(folder)?.map(|found| Search { name: name.clone(), found }));
+                for source in sweep.sources(folder, &name) {
                     if source.is_over()? { &mut sources } else { &mut pending }.push(source);
                 }
             } else {
@@ -82,7 +98,7 @@ impl Study {
         };
         let runs = sources.into_iter().enumerate().map(read).collect::<Result<_, _>>()?;
         let title = if titles.len() > 4 { format!("{run_count} runs") } else { titles.join(" · ") };
-        Ok(Self { title, runs, dictionary, pending })
+        Ok(Self { title, runs, dictionary, pending, searches, defaults: network::defaults() })
     }
 
     /// The page's HTML.

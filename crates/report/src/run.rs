@@ -37,6 +37,8 @@ pub struct Source {
     pub values: Map<String, Value>,
     /// Whether it is to be averaged with the runs of its sweep that differ only in their seed.
     pub is_sample: bool,
+    /// Whether it is of a search, which chooses the length and the measuring window of each run.
+    pub is_trial: bool,
     /// Why its process failed, as its sweep recorded.
     pub crash: Option<String>,
 }
@@ -49,6 +51,7 @@ impl Source {
             name,
             values,
             is_sample: false,
+            is_trial: false,
         }
     }
 
@@ -83,6 +86,8 @@ pub struct Run {
     model: String,
     model_version: String,
     build: Option<String>,
+    /// Whether [the page's defaults](network::defaults) are those that it ran with.
+    has_our_defaults: bool,
     settings: BTreeMap<String, String>,
     /// `result.json`, or for a run that is not over its partial result, which has `until_ps`.
     result: Option<Value>,
@@ -136,6 +141,8 @@ impl Run {
             is_in_full,
             tables: if is_in_full { inventory::list(&tables, !is_network)? } else { Vec::new() },
             network: result.as_ref().filter(|_| is_network).map(charts).transpose()?,
+            has_our_defaults: job.model == network::MODEL
+                && job.release.as_deref() == Some(env!("CARGO_PKG_VERSION")),
             model: job.model,
             model_version: job
                 .release

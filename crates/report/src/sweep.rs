@@ -1,4 +1,4 @@
-//! `sweep.json`, which lists a sweep's runs.
+//! `sweep.json`, which lists a sweep's runs, and `saturation.json`, which has the answer of a search.
 
 use std::path::{Component, Path, PathBuf};
 
@@ -11,6 +11,8 @@ use crate::unreadable::{Unreadable, read_json};
 #[derive(Deserialize)]
 pub struct Sweep {
     pub scenario: String,
+    /// The one that made it.
+    command: Option<String>,
     /// How many each point has, with `--seeds`.
     seeds: Option<u32>,
     runs: Vec<Point>,
@@ -38,9 +40,20 @@ impl Sweep {
         }
     }
 
+    pub fn is_search(&self) -> bool {
+        self.command.as_deref() == Some("saturate")
+    }
+
+    /// What it has found, if it is a search that has ended.
+    pub fn findings(folder: &Path) -> Result<Option<Value>, Unreadable> {
+        read_json(&folder.join("saturation.json"))
+    }
+
     pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {
+        let is_trial = self.is_search();
         let source = |Point { folder, values }| Source {
             is_sample: self.seeds.is_some(),
+            is_trial,
             ..Source::new(home.join(folder), name.to_owned(), values)
         };
         self.runs.into_iter().map(source).collect()

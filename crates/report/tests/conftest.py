@@ -2,11 +2,14 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pandas
 import pytest
+from pages import check_drawn
+from playwright.sync_api import sync_playwright
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
@@ -49,3 +52,30 @@ def run(warpsim, tmp_path):
         return tmp_path / name
 
     return simulate
+
+
+@pytest.fixture(scope="session")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def report(warpsim, browser):
+    """Reports on some folders, and opens the page. Any script error, and any request for the network, fails the test."""
+    page, complaints = browser.new_page(viewport={"width": 1360, "height": 900}), []
+    page.on("pageerror", lambda error: complaints.append(error.stack))
+    page.on("console", lambda message: message.type == "error" and complaints.append(message.text))
+
+    def open_report(*folders, **how):
+        warpsim("report", *folders, **how)
+        address = (folders[0] / "report.html").as_uri()
+        page.on("request", lambda request: request.url == address or complaints.append(request.url))
+        page.goto(address)
+        assert complaints == []
+        check_drawn(page)
+        return page
+
+    yield open_report
+    page.close()
+    assert complaints == []

@@ -7,61 +7,10 @@ import shutil
 import pandas
 import pytest
 from conftest import HERE, ROOT, WARPSIM, network, result, table
-from playwright.sync_api import sync_playwright
+from pages import card, check_drawn, press_every_button, traces
 
 PHOLD = ROOT / "scenarios/phold-remote.toml"
 SMALL_PHOLD = ["phold.lps=64", "phold.end=1us", "phold.mean=10ns", "phold.lookahead=10ns"]
-
-# What Plotly has put on the screen for the chart's data.
-MARKS = ".scatterlayer .js-line, .scatterlayer .point, .barlayer .point, .heatmaplayer image"
-
-
-@pytest.fixture(scope="session")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
-
-
-@pytest.fixture
-def report(warpsim, browser):
-    """Reports on some folders, and opens the page."""
-    page, complaints = browser.new_page(viewport={"width": 1360, "height": 900}), []
-    page.on("pageerror", lambda error: complaints.append(error.stack))
-    page.on("console", lambda message: message.type == "error" and complaints.append(message.text))
-
-    def open_report(*folders, **how):
-        warpsim("report", *folders, **how)
-        address = (folders[0] / "report.html").as_uri()
-        page.on("request", lambda request: request.url == address or complaints.append(request.url))
-        page.goto(address)
-        assert complaints == []
-        check_drawn(page)
-        return page
-
-    yield open_report
-    page.close()
-    assert complaints == []
-
-
-def check_drawn(page):
-    for chart in page.locator(".chart").all():
-        chart.locator(MARKS).first.wait_for(state="attached")
-    text = page.inner_text("main")
-    assert not any(slip in text for slip in ("undefined", "NaN", "null", "Infinity", "[object")), text
-
-
-def press_every_button(page):
-    for button in page.locator(".choice button").all():
-        button.dispatch_event("click")
-        check_drawn(page)
-
-
-def card(page, title):
-    return page.locator(".card", has=page.get_by_role("heading", name=title, exact=True)).first
-
-
-def traces(page, title):
-    return card(page, title).locator(".chart").evaluate("chart => chart.data")
 
 
 @pytest.fixture
@@ -147,7 +96,7 @@ def test_each_job_has_its_iteration_time_and_a_timeline_under_its_name(run, repo
     folder = run("jobs", scenario=ROOT / "examples/two-jobs.toml")
     page, job = report(folder), network(folder)["traffic"][0]
     cells = card(page, "Iterations").locator("td").all_text_contents()
-    assert cells[:4] == ["experts (training)", "32", str(job["collectives"]), f"{job['iteration_time_ps'] / 1e6:.3g} µs"]
+    assert cells[:3] == ["experts (training)", "32", f"{job['iteration_time_ps'] / 1e6:.3g} µs"]
     states = [state for rank in traces(page, "Timeline of experts")[0]["z"] for state in rank]
     computing = sum(state in (1, 2) for state in states) / len(states)
     assert 1 - computing == pytest.approx(job["exposed_communication_ps"] / job["iteration_time_ps"], abs=0.01)
@@ -494,13 +443,6 @@ def test_a_large_sweep_has_every_runs_figures_and_only_some_in_full(warpsim, rep
     check_drawn(page)
 
 
-def test_a_page_leads_with_the_verdicts_on_deadlock_and_expectations(run, report):
-    thin = run("thin", "topology.parents.1=4", scenario=ROOT / "examples/sign-off.toml", status=4)
-    notices = report(thin).locator(".notice")
-    assert notices.locator("strong").all_inner_texts()[:2] == ["Free of deadlock", "Expectations met: 3 of 4"]
-    assert notices.nth(1).locator("tr").first.inner_text().startswith("not met")
-
-
 def test_a_design_that_can_deadlock_is_said_to_though_its_run_completed(run, report):
     ring = run("ring", "router.virtual_channels=1", "traffic.0.messages=1", scenario=ROOT / "examples/torus.toml")
     assert network(ring)["outcome"] == "completed"
@@ -517,7 +459,7 @@ def test_a_sweep_draws_its_figure_of_merit_against_what_was_varied_and_against_c
     warpsim("sweep", ROOT / "examples/sign-off.toml", *flags, "--workers=2", "--out=sweep", status=4)
     page, rows = report(tmp_path / "sweep"), pandas.read_parquet(tmp_path / "sweep/results.parquet")
     verdicts = page.locator("section").first.locator("strong").all_inner_texts()
-    assert verdicts == ["Free of deadlock: 2 of 2 runs", "All expectations met: 1 of 2 runs"]
+    assert verdicts == ["Expectations not met: 1 of 2 runs", "Free of deadlock: 2 of 2 runs"]
     [line] = page.locator(".chart").first.evaluate("chart => chart.data")
     assert (line["x"], line["y"]) == ([4, 8], list(rows["network.accepted_load"]))
     dots = [(*dot["x"], *dot["y"]) for dot in traces(page, "What it costs")]

@@ -65,7 +65,8 @@ function draw(box, traces, { height = 320, ...layout }) {
   queueMicrotask(() => {
     const whole = { ...style, ...legendLayout(traces, box.clientWidth, height), ...layout };
     box.style.height = `${whole.height}px`;
-    Plotly.react(box, traces, whole, tools);
+    // Plotly.react would keep the first axes of the box, as those to go back to after a zoom.
+    Plotly.newPlot(box, traces, whole, tools);
   });
   return box;
 }

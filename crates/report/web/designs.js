@@ -2,7 +2,8 @@
 
 /** A few [key, value] settings in a few words: "ugal, load 0.6". */
 function describeSettings(settings) {
-  const lastWord = (key) => key.split(".").at(-1);
+  // A place in a list says nothing without the list's name.
+  const lastWord = (key) => key.match(/[^.]*(\.\d+)*$/)[0];
   const words = settings.map(([key]) => lastWord(key));
   const phrase = ([key, value], place) => {
     if (words[place] === "kind" || key === "design") return value;
@@ -70,11 +71,12 @@ function designsOf(runs, free) {
   const keys = differingKeys(runs).filter((key) => !free.includes(key));
   const designs = new Map();
   for (const run of runs) {
-    const settings = keys.filter((key) => key in run.settings).map((key) => [key, run.settings[key]]);
-    const identity = JSON.stringify(settings);
+    // What differs among the trials of one search is its own doing.
+    const settings = keys.filter((key) => key in run.settings && !run.is_trial).map((key) => [key, run.settings[key]]);
+    const identity = JSON.stringify(run.is_trial ? run.name : settings);
     const varied = run.varied.filter(([key]) => !free.includes(key));
     const isNamed = keys.length > 3 || (varied.length > 0 && !run.name);
-    const label = isNamed ? labelOf(run.name, varied) : describeSettings(settings) || "as given";
+    const label = run.is_trial ? run.name || "as given" : isNamed ? labelOf(run.name, varied) : describeSettings(settings) || "as given";
     if (!designs.has(identity)) designs.set(identity, { label, runs: [] });
     designs.get(identity).runs.push(run);
   }
@@ -92,9 +94,20 @@ function styleRuns(runs, conditions) {
 
 const badge = (run) => [swatch(run.colour), run.label];
 
+/** What a run has for a key that it leaves out. That is no default if its table is of another kind, or is not there. */
+function unsetValue(run, key, runs, defaults) {
+  const kind = key.replace(/[^.]*$/, "kind");
+  const isAlike = key === kind || runs.some((other) => key in other.settings && other.settings[kind] === run.settings[kind]);
+  const entry = key.match(/^.*\.\d+\./)?.[0];
+  const exists = !entry || Object.keys(run.settings).some((other) => other.startsWith(entry));
+  if (!isAlike || !exists || key.startsWith("file ")) return "not given";
+  const value = run.has_our_defaults && defaults[key.replace(/\.\d+\./g, ".*.")];
+  return typeof value === "string" ? `${value} (default)` : "default";
+}
+
 /** The table of what differs. The runs of a sweep are named for their values, so it needs only list those. */
-function differences(runs, keys) {
-  const value = (run, key) => run.settings[key] ?? "–";
+function differences(runs, keys, defaults) {
+  const value = (run, key) => run.settings[key] ?? unsetValue(run, key, runs, defaults);
   if (runs.every((run) => !run.name)) {
     const values = (key) => [...new Set(runs.map((run) => value(run, key)))].join(" · ");
     return [["key", "values"], keys.map((key) => [key, values(key)])];
@@ -104,11 +117,11 @@ function differences(runs, keys) {
     : [["run", ...keys], runs.map((run) => [badge(run), ...keys.map((key) => value(run, key))])];
 }
 
-function differencesCard(runs) {
+function differencesCard(runs, defaults) {
   const keys = differingKeys(runs);
   const caption = keys.length
     ? "Every other setting is the same."
     : "Nothing: these are runs of one scenario.";
-  const body = keys.length > 0 && table(...differences(runs, keys), { words: true });
+  const body = keys.length > 0 && table(...differences(runs, keys, defaults), { words: true });
   return card({ title: "What differs", caption, wide: true }, body);
 }

@@ -38,6 +38,12 @@ function notice(severity, title, ...body) {
   return element(`div.notice.${severity}`, element("strong", title), body);
 }
 
+/** Some notices, with the bad ones first. */
+function worstFirst(...notices) {
+  const all = notices.flat(Infinity).filter(Boolean);
+  return [true, false].flatMap((isBad) => all.filter((one) => one.classList.contains("bad") === isBad));
+}
+
 /** Figures are set to the right, unless the table is of `words`. */
 function table(headings, rows, { words } = {}) {
   const row = (tag, cells) =>
@@ -65,10 +71,13 @@ function choice(options, pick) {
   return options.length > 1 && element("div.choice", buttons);
 }
 
+/** A list of names. On Back a browser would restore its choice, but tell nobody, unless `autocomplete` is off. */
+const select = (names) =>
+  Object.assign(element("select", names.map((name) => element("option", name))), { autocomplete: "off" });
+
 /** A list to pick one of many `names` from. `pick` is called on every change. */
 function menu(label, names, first, pick) {
-  const options = names.map((name) => element("option", name));
-  const list = Object.assign(element("select", options), { value: first });
+  const list = Object.assign(select(names), { value: first });
   list.addEventListener("change", () => pick(list.value));
   return element("label.menu", label, list);
 }

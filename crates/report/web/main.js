@@ -10,14 +10,14 @@ const VIEWS = [networkView, anyModelView];
 
 const viewOf = (run) => VIEWS.find((view) => view.suits(run));
 
-function comparisonSections(runs, pending) {
+function comparisonSections(runs, pending, defaults) {
   const finished = runs.filter((run) => run.result);
   const views = [...new Set(finished.map(viewOf))];
   const ask = (what, ...more) =>
     views.flatMap((view) => view[what]?.(finished.filter((run) => viewOf(run) === view), ...more) ?? []);
   const resultless = [...runs.filter((run) => !run.result), ...pending.map((run) => ({ ...run, label: pendingLabel(run) }))];
   const notices = [modelsNotice(runs), failuresNotice(runs), warningsNotice(runs)];
-  const cards = [differencesCard(runs), sweepCard(runs, ask("merits")), ask("comparison"), executionsCard(runs)];
+  const cards = [differencesCard(runs, defaults), sweepCard(runs, ask("merits")), ask("comparison"), executionsCard(runs)];
   return [ask("verdicts", resultless), section("Side by side", notices, cards)];
 }
 
@@ -36,13 +36,18 @@ function pendingSection(pending) {
   return section("Still to come", list("bad", "crashed", crashed), list("wary", "not finished", waiting));
 }
 
-function showRun(box, run) {
+/** Each section of a run that is `among` others names it. */
+function showRun(box, run, among) {
   box.querySelectorAll(".chart").forEach((old) => Plotly.purge(old));
   const outcome = (!run.result || isPartial(run)) && section("Outcome", outcomeNotice(run));
   const findings = run.result && viewOf(run).sections(run);
   box.replaceChildren(element("div", outcome, findings, executionSection(run), recordSection(run)));
-  const link = (part) => Object.assign(element("a", part.firstChild.textContent), { href: `#${part.id}` });
-  document.querySelector("nav").replaceChildren(...[...document.querySelectorAll("section")].map(link));
+  if (among) box.querySelectorAll("h2").forEach((heading) => heading.append(element("span.whose", badge(run))));
+}
+
+function showContents() {
+  const link = (heading) => Object.assign(element("a", heading.firstChild.data), { href: `#${heading.parentNode.id}` });
+  document.querySelector("nav").replaceChildren(...[...document.querySelectorAll("h2")].map(link));
 }
 
 function runPicker(all, box) {
@@ -50,24 +55,28 @@ function runPicker(all, box) {
   const others =
     runs.length < all.length &&
     `These are ${runs.length} of the ${count(all.length)} runs. For any other, give its folder to warpsim report.`;
-  const list = element(
-    "select",
-    runs.map((run) => element("option", run.label)),
-  );
-  list.addEventListener("change", () => showRun(box, runs[list.selectedIndex]));
+  const list = select(runs.map((run) => run.label));
+  list.addEventListener("change", () => {
+    showRun(box, runs[list.selectedIndex], true);
+    showContents();
+  });
   return [element("label.picker", "One run in full", list), others && element("p.caption", others)];
 }
 
-function showStudy({ title, runs, pending }) {
+function showStudy({ title, runs, pending, searches, defaults }) {
   document.title = `${title} · warpsim`;
   document.querySelector("h1").textContent = title;
   labelRuns(runs);
   const conditions = [...VIEWS.flatMap((view) => view.conditions(runs)), ...seedKeys(runs)];
   styleRuns(runs, conditions);
   const box = element("div");
-  const several = runs.length > 1 && [comparisonSections(runs, pending), runPicker(runs, box)];
-  document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));
-  if (runs.length) showRun(box, runs[0]);
+  const several = runs.length > 1 && [comparisonSections(runs, pending, defaults), runPicker(runs, box)];
+  document.querySelector("main").replaceChildren(element("div", searchesSection(searches), pendingSection(pending), several, box));
+  if (runs.length) showRun(box, runs[0], runs.length > 1);
+  showContents();
+  // The bar at the top has as many lines as its title and its links need.
+  const bar = document.querySelector("header");
+  new ResizeObserver(() => document.body.style.setProperty("--bar", `${bar.offsetHeight}px`)).observe(bar);
 }
 
 /** Undoes `src/packing.rs`. A run that is not a list was not packed. */

@@ -8,10 +8,37 @@ const SCALES = [
 /** "seed" in a list, if these runs are to be averaged over it; or an empty list. */
 const seedKeys = (runs) => (runs.some((run) => run.is_sample) ? ["seed"] : []);
 
-const isSaturated = (run) => warningsOf(run).some(({ code }) => code === "saturated");
+const warnsOf = (wanted) => (run) => warningsOf(run).some(({ code }) => code === wanted);
 
-const hollowNote = (runs) =>
-  runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
+/** Why a point's figure can't be taken as it stands, the worst first. It has the first that `holds` for any of its runs. */
+const DOUBTS = [
+  {
+    holds: (run) => !succeeded(run),
+    symbol: () => "x",
+    words: "did not complete",
+    note: "At a cross, some seeds did not complete, and the mean is of the others alone. ",
+  },
+  {
+    holds: warnsOf("saturated"),
+    symbol: (usual) => `${usual}-open`,
+    words: "saturated",
+    note: "A hollow point is saturated: its latency grows with the run's length. ",
+  },
+  {
+    holds: warnsOf("not_steady"),
+    symbol: (usual) => `${usual}-open-dot`,
+    words: "not steady",
+    note: "A hollow point with a dot was not in a steady state, and may be saturated. ",
+  },
+];
+
+const doubtOf = (samples) => samples.some(succeeded) && DOUBTS.find((doubt) => samples.some(doubt.holds));
+
+/** What the marks of these runs' points mean. */
+function doubtsNote(runs) {
+  const found = pointsOf(runs).map(doubtOf);
+  return DOUBTS.filter((doubt) => found.includes(doubt)).map((doubt) => doubt.note).join("");
+}
 
 function groupBy(items, identify) {
   const groups = new Map();
@@ -42,14 +69,23 @@ function estimate(values) {
 function meansLine(label, look, points, measure, format, more) {
   const means = points.map(([x, runs]) => {
     const { mean, error } = estimate(runs.filter(succeeded).map(measure));
-    return [x, mean, error];
+    return [x, mean, error, runs];
   });
-  const describe = (_, mean, error) => format(mean) + (error ? ` ± ${format(error)}` : "");
+  const describe = (_, mean, error, runs) => {
+    const doubt = doubtOf(runs);
+    const share = doubt && runs.length > 1 ? `${runs.filter(doubt.holds).length} of ${runs.length} seeds ` : "";
+    return format(mean) + (error ? ` ± ${format(error)}` : "") + (doubt ? `, ${share}${doubt.words}` : "");
+  };
+  const doubts = points.map(([, runs]) => doubtOf(runs));
   const errors = means.map(([, , error]) => error);
   return line(label, look.colour, means, describe, {
     mode: "lines+markers",
     line: { dash: look.dash },
-    marker: { symbol: points.map(([, runs]) => look.symbol + (runs.some(isSaturated) ? "-open" : "")) },
+    marker: {
+      symbol: doubts.map((doubt) => (doubt ? doubt.symbol(look.symbol) : look.symbol)),
+      size: doubts.map((doubt) => (doubt ? 11 : 7)),
+      opacity: 1,
+    },
     error_y: { array: errors, visible: errors.some(Boolean), color: look.colour, thickness: 1.2 },
     ...more,
   });
@@ -129,6 +165,6 @@ function sweepCard(runs, merits) {
     choice(SCALES, pick("scale")),
   ];
   const pooling = seedKeys(runs).length > 0 && "Means over seeds, with 95% confidence intervals. ";
-  const caption = [pooling, hollowNote(runs)];
+  const caption = [pooling, doubtsNote(runs)];
   return card({ title: "Any result against any key", caption, controls, wide: true }, box);
 }

@@ -10,6 +10,7 @@ mod program;
 
 use std::fmt::Write;
 use std::fs;
+use std::io::Read;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -41,7 +42,12 @@ fn goal(rounds: u32) -> String {
             let next = round + 1;
             for (name, ahead, size) in [("a", 1, 100), ("b", 2 + round % 20, 3000)] {
                 let (to, op) = ((rank + ahead) % RANKS, format!("{name}{round}"));
-                writeln!(text, "s{op}: send {size}b to {to} tag {round}\ns{op} requires c{round}").unwrap();
+                writeln!(
+                    text,
+                    "s{op}: send {size}b to {to} tag {round} nic {}\ns{op} requires c{round}",
+                    ahead % 2
+                )
+                .unwrap();
                 writeln!(text, "r{op}: recv 3000b from -1 tag {round}\nr{op} irequires c{round}").unwrap();
                 writeln!(text, "c{next} requires r{op}\nc{next} requires s{op}").unwrap();
             }
@@ -97,6 +103,53 @@ fn finished(run: &Finished) -> [bool; 3] {
     [0, 1, 2].map(|entry| result["network"]["traffic"][entry]["trace"]["finished"].as_bool().unwrap())
 }
 
+/// In two members, as files that were joined are.
+fn gzipped(bytes: &[u8]) -> Vec<u8> {
+    let (mut packed, (first, second)) = (Vec::new(), bytes.split_at(bytes.len() / 2));
+    for part in [first, second] {
+        flate2::read::GzEncoder::new(part, flate2::Compression::fast()).read_to_end(&mut packed).unwrap();
+    }
+    packed
+}
+
+#[test]
+fn a_gzipped_trace_is_known_by_its_name_and_is_refused_if_it_is_cut_short() {
+    let (program, folder) = workload(1);
+    let chakra = chakra_writer::file(&[chakra_writer::Node::collective(0, 4096, "pair")]);
+    let run = |file: &str| {
+        program.run(&format!("--workers 2 --set traffic=[{{kind='trace',file='{file}',endpoints.count=2}}]"))
+    };
+    for (name, bytes) in [("0.et", &chakra[..]), ("1.et", &chakra), ("json", br#"{"pair": [0, 1]}"#)] {
+        fs::write(folder.path().join(format!("plain.{name}")), bytes).unwrap();
+        fs::write(folder.path().join(format!("same.{name}")), gzipped(bytes)).unwrap();
+        fs::write(folder.path().join(format!("own.{name}.gz")), gzipped(bytes)).unwrap();
+    }
+    let [plain, same, own] = ["plain.0.et", "same.0.et", "own.0.et.gz"]
+        .map(|file| run(file).json("result.json")["network"].take());
+    assert!(plain["bytes_delivered"] == 8192 && same == plain && own == plain, "{plain}");
+    let packed = gzipped("0,0,1,900\n".repeat(100).as_bytes());
+    fs::write(folder.path().join("cut.csv.gz"), &packed[..packed.len() - 9]).unwrap();
+    let refusal = run("cut.csv.gz");
+    assert!(refusal.status == Some(2) && refusal.stderr.contains("gzip"), "{}", refusal.stderr);
+}
+
+#[test]
+fn a_small_gzipped_trace_that_unpacks_to_a_very_large_one_is_not_held() {
+    let (program, folder) = workload(2);
+    let (file, clean) = (folder.path().join("a.csv"), program.run("--sequential").json("result.json"));
+    let padding = gzipped(format!("{:4095}\n", "").repeat(1 << 8).as_bytes()).repeat(1 << 8);
+    fs::write(&file, [gzipped(&fs::read(&file).unwrap()), padding].concat()).unwrap();
+    let run = program.run("--workers 2");
+    assert_eq!(run.json("result.json")["network"], clean["network"]);
+    assert!(run.file("job.json").unwrap().len() < 1 << 20);
+}
+
+#[test]
+fn ranks_whose_nics_have_endpoints_of_their_own_agree() {
+    let settings = "--set traffic.0.nics=2 --set topology.endpoints_per_router=4";
+    assert_eq!(finished(&all_agree(settings)), [true; 3]);
+}
+
 #[test]
 fn traces_agree() {
     assert_eq!(finished(&all_agree("")), [true; 3]);
@@ -142,14 +195,21 @@ fn check_refuses_a_malformed_file_and_warns_of_one_that_cannot_finish() {
 }
 
 #[test]
-fn files_give_the_same_result_in_utf_16_with_a_byte_order_mark_or_with_cr_line_ends() {
+fn files_give_the_same_result_gzipped_in_utf_16_with_a_byte_order_mark_or_with_cr_line_ends() {
     let (program, folder) = workload(2);
     let files = ["a.toml", "a.goal", "a.cm", "a.csv", "sizes"].map(|name| {
-        let (path, comment) = (folder.path().join(name), if name == "a.goal" { "//" } else { "#" });
-        (format!("{comment} Zürich\n{}", fs::read_to_string(&path).unwrap()), path)
+        let top = match name {
+            "a.goal" => "// Zürich",
+            "a.csv" => "# Zürich\ntime_ps,source,destination,bytes",
+            "sizes" => "# Zürich\nbytes cdf",
+            _ => "# Zürich",
+        };
+        let path = folder.path().join(name);
+        (format!("{top}\n{}", fs::read_to_string(&path).unwrap()), path)
     });
     let clean = program.run("--sequential").json("result.json")["network"].take();
-    let ways: [fn(&str) -> Vec<u8>; 3] = [
+    let ways: [fn(&str) -> Vec<u8>; 4] = [
+        |text| gzipped(text.as_bytes()),
         |text| format!("\u{feff}{text}").into(),
         |text| {
             format!("\u{feff}{text}")

@@ -3,6 +3,7 @@
 use crate::chakra::{ALLGATHER, ALLREDUCE, LATENCY_PS, assert_refused, time, trace};
 use crate::chakra_writer::{Node, file, nested, number};
 use crate::study::*;
+use crate::traces::warnings;
 
 fn call(name: &str, arguments: &str) -> Node {
     let fields = [nested(2, name.as_bytes()), nested(8, &nested(1, arguments.as_bytes()))].concat();
@@ -96,16 +97,15 @@ fn a_trace_of_the_host_alone_is_refused_since_it_would_send_nothing() {
     assert_refused(trace(&[&nodes, &nodes]), "node 0 (nccl:all_reduce): it calls NCCL");
 }
 
-/// Expected to fail: only the recorded times show that wait, and they are not used.
 #[test]
-#[should_panic(expected = "the kernel did not wait")]
-fn a_kernel_that_began_as_another_streams_collective_ended_waits_for_it() {
-    let on = |node: Node, stream, start| node.with_number("stream", stream).with_fields(number(6, start));
-    let swap = Node::collective(ALLGATHER, 1200, "").with_fields(number(7, 50));
-    let nodes = [call("step", ""), on(swap, 20, 100), on(Node::compute(3, 0), 7, 150)];
-    assert_eq!(
-        time(&trace(&[&nodes, &nodes])),
-        LATENCY_PS + PACKET_PS + 3_000_000,
-        "the kernel did not wait"
-    );
+fn a_trace_that_lacks_a_wait_for_the_network_has_a_warning() {
+    let on = |node: Node, stream| node.with_number("stream", stream);
+    let said = |last: Node| {
+        let nodes = [call("step", ""), on(Node::collective(ALLGATHER, 1200, ""), 20), last];
+        warnings(trace(&[&nodes, &nodes]))
+    };
+    let (kernel, waiting) = (|| on(Node::compute(3, 0), 7), |node: Node| node.with_fields(number(5, 1)));
+    assert!(said(kernel()).contains("x.0.et, node 1: no computation waits for it"), "{}", said(kernel()));
+    assert!(said(waiting(call("cudaStreamSynchronize", ""))).contains("it keeps its recorded wait"));
+    assert_eq!(said(waiting(kernel())), "");
 }

@@ -106,6 +106,10 @@ impl Study {
         Self::whole(BASE).with(topology)
     }
 
+    pub fn text(&self) -> &str {
+        &self.file
+    }
+
     pub fn whole(scenario: &str) -> Self {
         Self {
             scenario: scenario.parse().unwrap(),

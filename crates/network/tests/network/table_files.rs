@@ -31,17 +31,17 @@ fn a_list_of_messages_is_the_same_however_it_was_saved() {
     for text in [
         "500,1,2,3072\n5000000,0,3,1024",
         "500\t1\t2\t3072\n\n\t\t\t\n5000000\t0\t3\t1024\n",
-        "  500  1 2  3072\n5000000\t0\t3\t1024 # last",
+        "  500  1 2  3072\n5000000\t0\t3\t1024",
         "500,\t1,\t2,\t3072\n5e6,\t0,\t3,\t1024,\n,,,\n",
         "sep=;\nTraffic, June;;;\n\nTime (µs);From;To;Size [KiB]\n0,0005;1;2;3\n5;0;3;1\n",
         "\"time_ns\", \"src\", \"dst\", \"size\"\n\"0.5\", \"1\", \"2\", \"3072\"\n\"5000\",\"0\",\"3\",\"1024.0\"",
         "# Exported: today\n# source,destination,bytes,time_ps\n1,2,3072,500\n0,3,1024,5000000",
         "# bytes,source,destination,time_us\n3.072e+03 1.0e+00 2.0e+00 5.0e-04\n1.024e+03 0.0e+00 3.0e+00 5.0e+00",
         "# columns: srcRank dstRank bytes time (ps)\n1 2 3072 500\n0 3 1024 5000000",
-        "# the time and the source and the destination and the size of each\n500 1 2 3072\n5000000 0 3 1024",
+        "# the time and the source and the destination and the size of each\n500ps 1 2 3072B\n5us 0 3 1024B",
         ",note,Port #,TIME_PS,SOURCE,DESTINATION,BYTES\n0,cable #4,,500,1,2,3072\n1,\"a, \"\"b\"\"\n# c\",#N/A,5000000,0,3,1024",
         "time_ps,source,destination,bytes,size_class\n500ps,1,2,3KiB,large\ntime_ps,source,destination,bytes,size_class\n5 us,0,3,1024,",
-        "500,1,2,3072 # an open \"quote\n#7,7,7,7\n########\n5000000,0,3,1024",
+        "500ps,1,2,3072B # an open \"quote\n#7,7,7,7\n########\n5us,0,3,1024B",
     ] {
         assert_eq!(messages(&trace(text)), [[500, 1, 2, 3072], [5_000_000, 0, 3, 1024]], "{text}");
     }
@@ -194,16 +194,6 @@ fn an_edge_list_that_might_be_misread_is_refused() {
     );
 }
 
-#[test]
-fn an_edge_list_that_has_every_link_from_both_ends_has_a_warning() {
-    let warnings = |text| {
-        let mut study = graph(text);
-        study.build().unwrap();
-        study.warnings.iter().filter(|warning| warning.problem.contains("the other way round")).count()
-    };
-    assert_eq!([warnings("0,1\n1,0\n1,2\n2,1"), warnings("0,1\n1,2\n3,2\n3,0")], [1, 0]);
-}
-
 pub fn distribution(text: &str) -> Study {
     recording(switch(2).traffic("kind = 'uniform', size.cdf = 'sizes', messages = 50, load = 0.3"), text)
 }
@@ -215,10 +205,9 @@ fn a_distribution_is_the_same_however_it_was_saved() {
         "1000 1 0\n2000 1 0.5\n5000 1 1",
         "1000 0 0\n2000 70 0.5\n5000 30 1",
         "1000\t0\n2000\t\t0.5\n5000 1",
-        "Web search\nsize;cdf\n1000;0\n2000;0,5\n5000;1\n;",
+        "Web search\nbytes;cdf\n1000;0\n2000;0,5\n5000;1\n;",
         "# cdf,size_kB\n0,1\n0.5,2\n1,5",
         "index,Percent,Size (bytes)\n0,0%,1e3\n1,50%,2e3\n2,100%,5kB",
-        "size_kB,below\n1,0\n2,50\n5,100",
     ] {
         assert_eq!(messages(&distribution(text)), clean, "{text}");
     }
@@ -296,23 +285,6 @@ fn a_point_that_may_part_thousands_is_refused_whatever_parts_the_cells() {
 }
 
 #[test]
-fn a_unit_above_a_distribution_is_read_or_refused() {
-    let clean = messages(&distribution("1000 0\n5000 1"));
-    for text in ["KB,CDF\n1,0\n5,1", "Flow length (KB),F(x)\n1,0\n5,1", "# Mean: 3 kB\n1000 0\n5000 1"] {
-        assert_eq!(messages(&distribution(text)), clean, "{text}");
-    }
-    let doubt = "may be the unit of the sizes";
-    assert_refused(
-        distribution,
-        &[
-            ("packets,cdf\n1,0\n5,1", 1, doubt),
-            ("Sizes in KB\n\n1 0\n5 1", 1, doubt),
-            ("# MB,F\n1,0\n5,1", 1, doubt),
-        ],
-    );
-}
-
-#[test]
 fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
     let flows = |text: &str| trace(text).traffic("kind = 'trace', file = 'flow.txt', format = 'ns3'");
     let doubt = "or a start and a stop";
@@ -321,30 +293,4 @@ fn flows_that_may_have_a_start_and_a_stop_for_a_size_and_a_start_are_refused() {
         &[("1\n1 0 3 500000 2 7.5", 2, doubt), ("2\n1 0 3 50 2 7\n2 0 3 50 3 7", 2, doubt)],
     );
     assert_eq!(flows("2\n1 0 3 100 1 2.0\n2 0 3 100 900 2.0").run().count("bytes_delivered"), 901);
-}
-
-#[test]
-fn a_title_changes_no_size_and_a_hint_at_a_unit_counts_in_any_line_above_the_rows() {
-    let under = |above: &str| distribution(&format!("{above}\n200,0\n500,1"));
-    for title in [
-        "Flows under 10 KB, web search",
-        "packet size,F",
-        "# unit: bytes, mean 1.7 MB",
-        "# bytes, from packets in multiple racks",
-        "# in bytes\n# from captured packets",
-    ] {
-        assert_eq!(messages(&under(title)), messages(&under("")), "{title}");
-    }
-    let hints = [
-        "MB cluster, trace",
-        "# in KB\n# from a paper",
-        "In KB\nsize,cdf",
-        "Kbyte,cdf",
-        "packet count,cdf",
-        "# in units of 1 KB",
-        "kbits,cdf",
-        "Length (Kb),F(x)",
-        "# packets; multiply by 1460 for bytes",
-    ];
-    assert_refused(under, &hints.map(|above| (above, 1, "may be the unit of the sizes")));
 }

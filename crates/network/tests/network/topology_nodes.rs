@@ -46,12 +46,14 @@ fn a_host_without_a_cable_is_named_and_the_others_keep_their_numbers() {
 }
 
 #[test]
-fn a_list_that_has_each_hosts_cable_from_both_ends_has_a_warning() {
-    let mut study = graph("from,to\nleaf,node1\nleaf,node2\nnode1,leaf\nnode2,leaf")
+fn a_list_that_has_each_hosts_cable_from_both_ends_gives_it_one_endpoint_or_is_refused() {
+    let study = graph("from,to\nleaf,node1\nleaf,node2\nnode1,leaf\nnode2,leaf")
         .with("topology.endpoint_prefix = 'node'");
-    study.build().unwrap();
-    assert!(study.warnings.iter().any(|warning| warning.problem.contains("the other way round")));
-    assert!(warnings("0,e0\n1,e1\n0,1\n1,0").contains("the other way round"));
+    assert!(study.clone().build().err().unwrap().problem.contains("the other way round"));
+    assert_eq!(
+        names(&study.with("topology.both_ways = 'one-cable'")),
+        ["endpoint 0 (node1)", "endpoint 1 (node2)", "router 0 (leaf)"]
+    );
 }
 
 #[test]

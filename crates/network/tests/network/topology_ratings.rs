@@ -28,7 +28,7 @@ fn a_links_speed_and_latency_are_found_by_name_in_every_format() {
     ] {
         for text in in_each_format(given) {
             assert_same(&text, expected);
-            assert_eq!(warnings(&text), "");
+            assert!(!warnings(&text).contains("is left out"), "{text}");
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::study::{Outcome, Study, UNRELIABLE, mesh, switch};
 /// In nanoseconds: a full packet through an idle switch, its acknowledgement, and word without a packet.
 pub const TRIP: u64 = 150;
 pub const ACK: u64 = 54;
-pub const WORD: u64 = 30;
+pub const WORD: u64 = 50;
 
 fn trace(name: &str, text: &str, keys: &str) -> Study {
     let entry = format!("kind = 'trace', file = '{name}'{}{keys}", if keys.is_empty() { "" } else { ", " });
@@ -345,5 +345,71 @@ fn a_file_of_many_pieces_means_the_same_and_keeps_its_line_numbers() {
             refusal.problem.starts_with(&format!("{name}, line {}:", spoilt.lines().count())),
             "{refusal}"
         );
+    }
+}
+
+#[test]
+fn tags_have_64_bits() {
+    // These two have the same low 32 bits, and the last was once the wildcard.
+    let [low, high, ones] = [7, 7 + (5 << 32), u64::from(u32::MAX)];
+    for tag in [high, ones] {
+        let receiver = format!("recv 8b from 0 tag {tag}");
+        assert_eq!(sent(&goal(&[&format!("send 8b to 1 tag {tag}"), &receiver])), [[0, 0, 1]]);
+        let waiting = waits(&goal(&[&format!("send 8b to 1 tag {low}"), &receiver]));
+        assert_eq!(waiting, [format!("recv from 0 tag {tag} | a message, but no send matches it")]);
+    }
+}
+
+#[test]
+fn a_goal_ranks_nics_share_a_link_with_a_warning_or_have_an_endpoint_each() {
+    let swap = |peer| {
+        String::from_iter((0..4).map(|nic| {
+            format!(
+                "send 1200b to {peer} tag {nic} nic {nic}; recv 1200b from {peer} tag {nic} nic {};",
+                3 - nic
+            )
+        }))
+    };
+    let with = |keys| goal_with(&[&swap(1), &swap(0)], keys);
+    let end = |keys| account(&with(keys).check())["end_time_ps"].as_u64().unwrap() / 1000;
+    assert!(warnings(with("")).contains("the 4 nics of each rank in a.goal all share one endpoint's link"));
+    assert_eq!([warnings(with("nics = 1")), warnings(with("nics = 4"))], ["", ""]);
+    let mut pairs = Vec::from_iter(sent(&with("nics = 4")).into_iter().map(|[_, from, to]| [from, to]));
+    pairs.sort_unstable();
+    assert_eq!(pairs, Vec::from_iter((0..8).map(|from| [from, from ^ 4])));
+    assert_eq!(
+        [end("nics = 1"), end("nics = 2"), end("nics = 4")],
+        [TRIP + 300, TRIP + 100 + 2 * WORD, TRIP + 2 * WORD]
+    );
+    assert!(with("nics = 5").build().err().unwrap().problem.contains("need 10 endpoints, and 8 take part"));
+}
+
+#[test]
+fn a_matrix_says_which_keys_of_its_flows_are_not_used() {
+    let said = warnings(matrix("0->1 start 0 size 9;1->2 start 0 size 9 prio 3"));
+    assert!(said.contains("line 3: `prio` is not used") && !said.contains("msg"), "{said}");
+}
+
+#[test]
+fn a_notice_takes_its_own_paths_delay_however_short_an_unused_link_is() {
+    let large = goal_with(
+        &["a: send 1200b to 1; b: send 1200b to 1; b requires a", "recv 1b from 0; recv 1b from 0"],
+        "eager_limit = '1B'",
+    );
+    let trigger =
+        matrix("0->1 start 0 size 1200 recv_done_trigger 1;0->1 trigger 1 size 1200;trigger id 1 oneshot");
+    for (study, name) in [(large, "a.goal"), (trigger, "a.cm")] {
+        for unused in ["5us", "1ns"] {
+            let wiring = format!(
+                "0,1,5us\n0,2,{unused}\n0,e0\n1,e1\n{}",
+                String::from_iter((2..8).map(|it| format!("2,e{it}\n")))
+            );
+            let study = study
+                .with("topology = { kind = 'graph', file = 'wiring' }")
+                .named_file(name, study.text())
+                .named_file("wiring", wiring);
+            let way = 10 + 30 + 5000 + 30 + 10;
+            assert_eq!(sent(&study), [[0, 0, 1], [way + 100 + way, 0, 1]], "{name}, {unused}");
+        }
     }
 }

@@ -18,6 +18,7 @@ use std::path::Path;
 
 use serde::Serialize;
 
+pub use self::defaults::defaults;
 use self::defaults::given_or_default;
 use crate::Unreadable;
 use crate::table::Table;

@@ -6,9 +6,6 @@ use warpsim_model::Time;
 
 use super::names::number_or_name;
 
-/// More marks than this would hide the chart.
-const MARKED_FLAPS: i64 = 50;
-
 #[derive(Serialize)]
 pub struct Timetable {
     faults: Vec<Fault>,
@@ -21,6 +18,9 @@ struct Fault {
     what: String,
     at_ps: u64,
     repair_ps: Option<u64>,
+    /// A link that flaps goes down so many times, and so often.
+    times: i64,
+    every_ps: Option<u64>,
 }
 
 impl Timetable {
@@ -35,15 +35,14 @@ impl Timetable {
             false => found(edge).filter(|_| found("from") > Some(0)),
         };
         Self {
-            faults: faults.filter_map(repeated_fault).flatten().collect(),
+            faults: faults.filter_map(fault).collect(),
             measure_from_ps: edge("from"),
             measure_to_ps: edge("to"),
         }
     }
 }
 
-/// A link that flaps has a fault for each outage.
-fn repeated_fault(given: &Value) -> Option<Vec<Fault>> {
+fn fault(given: &Value) -> Option<Fault> {
     let number = |key| given.get(key).and_then(Value::as_integer);
     let what = match (given.get("kind")?.as_str()?, given.get("routers")) {
         ("link-down", Some(ends)) => {
@@ -59,12 +58,8 @@ fn repeated_fault(given: &Value) -> Option<Vec<Fault>> {
         ("router-down", _) => format!("router {} down", number_or_name(given.get("router")?)),
         (bug, _) => bug.to_owned(),
     };
-    let (at, repair, every) = (time(given, &["at"])?, time(given, &["repair_at"]), time(given, &["every"]));
-    let nth = |count: i64| {
-        let later = |time: u64| time.saturating_add(every.unwrap_or(0).saturating_mul(count as u64));
-        Fault { what: what.clone(), at_ps: later(at), repair_ps: repair.map(later) }
-    };
-    Some((0..number("times").unwrap_or(1).min(MARKED_FLAPS)).map(nth).collect())
+    let [at_ps, repair_ps, every_ps] = ["at", "repair_at", "every"].map(|key| time(given, &[key]));
+    Some(Fault { what, at_ps: at_ps?, repair_ps, times: number("times").unwrap_or(1), every_ps })
 }
 
 fn time(root: &Value, path: &[&str]) -> Option<u64> {

@@ -34,7 +34,7 @@ function loadCards(runs) {
   const [key] = keys;
   const free = [...keys, ...seedKeys(runs)];
   const designs = designsOf(runs, free).filter((design) => design.runs.some(succeeded));
-  const load = (run) => (key ? Number(run.settings[key]) : run.result.network.accepted_load);
+  const load = (run) => (key ? Number(run.settings[key]) : succeeded(run) ? run.result.network.accepted_load : null);
   const xaxis = () => shareAxis(key ? `offered load (${key})` : "accepted load");
 
   const box = chartBox();
@@ -43,7 +43,7 @@ function loadCards(runs) {
     const lines = designLines(designs, load, measure, time);
     draw(box, lines, { xaxis: xaxis(), yaxis: logTimeAxis(`${of} latency`, lines) });
   });
-  const heading = { title: "Latency against load", caption: hollowNote(runs), controls: pickers };
+  const heading = { title: "Latency against load", caption: doubtsNote(runs), controls: pickers };
   const latency = runs.some(hasLatency) && card(heading, box);
   if (!key) return [latency, completionCard(runs.filter(succeeded))];
   const accepted = designLines(designs, load, (network) => network.accepted_load, percent);

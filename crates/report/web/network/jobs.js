@@ -1,4 +1,4 @@
-// Jobs: how long an iteration takes, how much of that is not computing, and what each rank does when.
+// Jobs, services and traces: their own figures, and what each rank does when.
 
 /** What a timeline tells apart, and in which colour. */
 const RANK_STATES = [
@@ -44,62 +44,43 @@ function ranksCard({ traffic, from_ps, interval_ps, ranks }, settings) {
   return card({ title, caption: key, wide: true }, chart([map], layout));
 }
 
-function inferenceCard(entries, settings) {
-  const times = (found) => ["mean", "p50", "p99"].map((statistic) => time(found[statistic]));
-  const row = (job, traffic) =>
-    "time_to_first_token_ps" in job && [
-      distributionName({ traffic }, settings),
-      count(job.ranks),
-      count(job.requests - job.unanswered_requests),
-      tokenRate(job),
-      ...times(job.time_to_first_token_ps),
-      ...times(job.time_per_token_ps),
-    ];
-  const rows = entries.map(row).filter(Boolean);
-  const tails = ["first token", "later tokens"].flatMap((name) => [`${name}: mean`, "p50", "p99"]);
+function inferenceCard(entries) {
+  const times = (name, key) =>
+    ["mean", "p50", "p99"].map((statistic, place) => [place ? statistic : `${name}: mean`, (job) => job[key]?.[statistic], time]);
+  const columns = [
+    ["ranks", (job) => job.ranks, count],
+    ["requests answered", (job) => job.requests - job.unanswered_requests, count],
+    TOKEN_RATE,
+    ...times("first token", "time_to_first_token_ps"),
+    ...times("later tokens", "time_per_token_ps"),
+  ];
   const caption = "A first token counts once its KV cache has reached the ranks that decode.";
-  const headings = ["", "ranks", "requests answered", "tokens/s", ...tails];
-  return rows.length > 0 && card({ title: "Inference", caption, wide: true }, table(headings, rows));
+  return entries.length > 0 && card({ title: "Inference", caption, wide: true }, entriesTable(entries, columns));
 }
 
-function tracesCard(entries, settings) {
-  const row = ({ trace }, traffic) =>
-    trace && [
-      distributionName({ traffic }, settings),
-      count(trace.operations),
-      count(trace.unfinished_operations),
-      trace.finished ? time(trace.end_time_ps) : "–",
-    ];
-  const rows = entries.map(row).filter(Boolean);
-  const headings = ["", "operations", "unfinished", "finished at"];
-  return rows.length > 0 && card({ title: "Traces", wide: true }, table(headings, rows));
+function tracesCard(entries) {
+  const columns = [
+    ["operations", ({ trace }) => trace.operations, count],
+    ["unfinished", ({ trace }) => trace.unfinished_operations, count],
+    ["finished at", ({ trace }) => (trace.finished ? trace.end_time_ps : null), time],
+  ];
+  return entries.length > 0 && card({ title: "Traces", wide: true }, entriesTable(entries, columns));
 }
 
-function tokenRate(job) {
-  return job.tokens_per_second ? count(Math.round(job.tokens_per_second)) : "–";
+/** Those of one run, or of some that are `compared`, whose rows are then named for their runs. */
+function jobCards(runs, compared) {
+  const entries = (some, is) => entriesOf(some, is, compared);
+  // One seed stands for each point.
+  const firsts = pointsOf(runs).map(([first]) => first);
+  return [
+    iterationsCard(entries(runs, (job) => "iteration_time_ps" in job)),
+    iterationPartsCard(entries(firsts, (job) => job.iteration_time_ps > 0)),
+    collectivesCard(entries(firsts, (job) => Array.isArray(job.collectives))),
+    inferenceCard(entries(runs, (job) => "time_to_first_token_ps" in job)),
+    tracesCard(entries(runs, (job) => job.trace)),
+  ].filter(Boolean);
 }
 
-function jobsSection({ result, settings, network }) {
-  const row = (job, traffic) =>
-    "collectives" in job && [
-      distributionName({ traffic }, settings),
-      count(job.ranks),
-      count(job.collectives),
-      time(job.iteration_time_ps),
-      time(job.exposed_communication_ps),
-      percent(job.exposed_communication_ps / job.iteration_time_ps),
-      tokenRate(job),
-    ];
-  const rows = result.network.traffic.map(row).filter(Boolean);
-  const headings = ["", "ranks", "collectives", "iteration time", "exposed communication", "its share", "tokens/s"];
-  const caption =
-    "Exposed communication is the part of an iteration in which the average rank does not compute. " +
-    "That includes a pipeline's bubble, and waiting for stragglers.";
-  return section(
-    "Jobs",
-    rows.length > 0 && card({ title: "Iterations", caption, wide: true }, table(headings, rows)),
-    inferenceCard(result.network.traffic, settings),
-    tracesCard(result.network.traffic, settings),
-    network.timelines.map((timeline) => ranksCard(timeline, settings)),
-  );
+function jobsSection(run) {
+  return section("Jobs", jobCards([run], false), run.network.timelines.map((timeline) => ranksCard(timeline, run.settings)));
 }

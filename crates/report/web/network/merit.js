@@ -26,9 +26,9 @@ function costCard(runs) {
   const pick = (what) => (value) => {
     const { name, cost } = Object.assign(picked, { [what]: value });
     const { scaled, format, ticksuffix } = scaleOf(costed, name, measure(name), "linear");
-    const points = pointsOf(costed);
+    const points = pointsOf(runs).filter((samples) => samples.some((run) => costed.includes(run)));
     const dots = points.map((samples, place) => {
-      const [first] = samples;
+      const first = samples.find(succeeded);
       const label = labelOf(first.name, first.varied.filter(([key]) => !seedKeys(costed).includes(key)));
       const look = lineStyle(place, points.length);
       return meansLine(label, look, [[costOf(first, cost), samples]], scaled, format, { mode: "markers" });
@@ -41,5 +41,5 @@ function costCard(runs) {
     draw(box, dots, { xaxis, yaxis: axis(plain(name), { ticksuffix }) });
   };
   const controls = [menu("result", names, merit, pick("name")), choice(costs, pick("cost"))];
-  return card({ title: "What it costs", caption: hollowNote(costed), controls, wide: true }, box);
+  return card({ title: "What it costs", caption: doubtsNote(runs), controls, wide: true }, box);
 }

@@ -2,6 +2,8 @@
 
 /** More labels than this would hide each other. All faults still get a line. */
 const LABELLED_FAULTS = 6;
+/** More outages of one link than this would hide the chart, so they get one band. */
+const MARKED_FLAPS = 50;
 /** In pixels: the height of a label, and about what a chart's margins and time axis take. */
 const [LABEL_HEIGHT, CHART_FRAME] = [17, 80];
 
@@ -22,28 +24,38 @@ function loadLine(name, shade, { series }, unit, more) {
   return stepLine(name, shade, series, "accepted_load", unit, describe, more);
 }
 
+/** The moments of a fault up to `end`. One that lasts `until` a later time stands for many. */
+function momentsOf({ what, at_ps, repair_ps, times, every_ps }, end) {
+  const [every, repair] = [every_ps ?? 0, repair_ps ?? Infinity];
+  const outages = at_ps > end ? 0 : every ? Math.min(times, Math.floor((end - at_ps) / every) + 1) : 1;
+  if (outages > MARKED_FLAPS) {
+    const until = Math.min(repair + (outages - 1) * every, end);
+    return [{ at: at_ps, until, text: `${what} ${count(outages)} times`, shade: ALARM }];
+  }
+  const nth = (_, place) => [
+    { at: at_ps + place * every, text: what, shade: ALARM },
+    { at: repair + place * every, text: "repaired", shade: colour(2) },
+  ];
+  return Array.from({ length: outages }, nth).flat().filter(({ at }) => at <= end);
+}
+
 /** Plotly's shapes and annotations for the failures and repairs up to `end`. */
 function faultMarks(runs, end, unit) {
   const moments = runs.flatMap((run) =>
-    run.network.timetable.faults
-      .flatMap(({ what, at_ps, repair_ps }) => [
-        { at: at_ps, text: what, shade: ALARM },
-        { at: repair_ps ?? Infinity, text: "repaired", shade: colour(2) },
-      ])
-      .filter(({ at }) => at <= Math.min(end, run.result.end_time_ps)),
+    run.network.timetable.faults.flatMap((fault) => momentsOf(fault, Math.min(end, run.result.end_time_ps))),
   );
   const distinct = [...new Map(moments.map((moment) => [`${moment.at} ${moment.text}`, moment])).values()];
-  const shape = ({ at, shade }) => ({
-    type: "line",
+  const shape = ({ at, until, shade }) => ({
+    ...(until ? { type: "rect", layer: "below", fillcolor: `${shade}18` } : { type: "line" }),
     x0: at / unit,
-    x1: at / unit,
+    x1: (until ?? at) / unit,
     yref: "paper",
     y0: 0,
     y1: 1,
     line: { color: shade, width: 1.5, dash: "dash" },
   });
-  const label = ({ at, text, shade }, place) => ({
-    text: plain(`${text}, ${time(at)}`),
+  const label = ({ at, until, text, shade }, place) => ({
+    text: plain(`${text}, ${time(at)}${until ? ` to ${time(until)}` : ""}`),
     x: at / unit,
     xanchor: at > 0.8 * end ? "right" : "left",
     yref: "paper",
@@ -56,7 +68,9 @@ function faultMarks(runs, end, unit) {
     bgcolor: "#ffffffcc",
   });
   distinct.sort((a, b) => a.at - b.at);
-  return { shapes: distinct.map(shape), annotations: distinct.slice(0, LABELLED_FAULTS).map(label) };
+  // A band can't be understood without its label.
+  const labelled = distinct.filter(({ until }, place) => until || place < LABELLED_FAULTS).slice(0, 2 * LABELLED_FAULTS);
+  return { shapes: distinct.map(shape), annotations: labelled.map(label) };
 }
 
 function measuringWindow({ measure_from_ps: from, measure_to_ps: to }, end, unit) {

@@ -62,7 +62,7 @@ function expectationsNotice(run) {
   const [all, unmet] = [expectationsOf(run), unmetOf(run).length];
   const flag = ({ met }) => element(met ? "span.flag.good" : "span.flag", met ? "met" : "not met");
   const row = (expectation) => [flag(expectation), describeExpectation(expectation)];
-  const title = `Expectations met: ${all.length - unmet} of ${all.length}`;
+  const title = unmet ? `Expectations not met: ${unmet} of ${all.length}` : `Expectations met: ${all.length} of ${all.length}`;
   return all.length > 0 && notice(unmet ? "bad" : "good", title, table(null, all.map(row), { words: true }));
 }
 
@@ -77,11 +77,11 @@ function verdictsSection(runs, resultless) {
   const judged = runs.filter((run) => expectationsOf(run).length);
   const [passed, missed] = [false, true].map((misses) => judged.filter((run) => unmetOf(run).length > 0 === misses));
   const misses = list(missed, (run) => `${run.label}: ${unmetOf(run).map(describeExpectation).join("; ")}`);
-  const title = `All expectations met: ${share(passed)}`;
+  const title = missed.length ? `Expectations not met: ${share(missed)}` : `All expectations met: ${share(passed)}`;
   const unjudged = [...resultless, ...runs.filter(isPartial)];
   const doubt = unjudged.some((run) => run.diagnostic || run.crash) ? "bad" : "wary";
   const reasons = list(unjudged, (run) => `${run.label}: ${failureOf(run).word}`);
   const gaps = reasons && notice(doubt, `Not judged: ${share(unjudged)}`, reasons);
   const severity = missed.length ? "bad" : gaps ? doubt : "good";
-  return section("Verdicts", gaps, proofs, judged.length > 0 && notice(severity, title, misses));
+  return section("Verdicts", worstFirst(gaps, proofs, judged.length > 0 && notice(severity, title, misses)));
 }

@@ -32,9 +32,7 @@ function overviewSection(run) {
   ];
   return section(
     "Overview",
-    networkNotice(network, summary),
-    deadlockNotice(run),
-    expectationsNotice(run),
+    worstFirst(networkNotice(network, summary), deadlockNotice(run), expectationsNotice(run)),
     warningNotices(run),
     tiles(
       [
@@ -90,6 +88,6 @@ const networkView = {
     const busy = runs.filter(hasTraffic);
     const ranked = busy.filter(succeeded);
     const charts = ranked.length > 0 && [loadCards(busy), overlayCards(ranked)];
-    return [costCard(runs), inventoriesCard(runs), charts, resultsCard(runs)];
+    return [jobCards(ranked, true), costCard(runs), inventoriesCard(runs), charts, resultsCard(runs)];
   },
 };

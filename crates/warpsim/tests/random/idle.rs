@@ -242,6 +242,6 @@ impl Tree {
         let ends =
             self.endpoints.iter().zip(numbers).map(|((router, link), end)| format!("{router},e{end},{link}"));
         trial.write(file, &Vec::from_iter(self.links.iter().cloned().chain(ends)).join("\n"));
-        keys["topology"] = json!({ "kind": "graph", "file": file, "planes": keys["topology"]["planes"] });
+        keys["topology"] = json!({ "kind": "graph", "file": file, "both_ways": "two-cables", "planes": keys["topology"]["planes"] });
     }
 }

@@ -43,6 +43,9 @@ pub fn generate(dice: &mut Dice, scenario: &mut Scenario) -> Topology {
             // Otherwise the first link might be the counts of the others.
             lines.insert(0, "from,to".into());
         }
+        if !matches!(other, Some(("ns3" | "ibnetdiscover", _))) {
+            keys["both_ways"] = json!("two-cables");
+        }
         scenario.add_file("txt", lines)
     });
     scenario.has_scattered_endpoints = !homes.is_sorted();
