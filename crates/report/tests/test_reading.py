@@ -2,11 +2,11 @@
 
 import json
 import re
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import pandas
 import pytest
 from conftest import HERE, ROOT, network
 from pages import card, check_drawn, traces
@@ -74,16 +74,18 @@ def test_an_overloaded_point_is_hollow_without_a_steady_window(warpsim: Command,
 
 
 def test_a_point_with_seeds_that_failed_is_a_cross(warpsim: Command, report: Report, tmp_path: Path) -> None:
-    axes = ["--vary=traffic.0.load=0.1,0.2", "--seeds=3", "--set=traffic.0.messages=10"]
-    warpsim("sweep", HERE / "design.toml", *axes, "--set=faults=[]", "--out=sweep")
-    for failed in json.loads((tmp_path / "sweep/sweep.json").read_text())["runs"][4:]:
-        file = tmp_path / "sweep" / failed["folder"] / "result.json"
-        file.write_text(file.read_text().replace('"completed"', '"deadlocked"'))
+    ring = "topology={kind='torus',dimensions=[8],endpoints_per_router=2}"
+    jam = ["traffic=[{kind='uniform',messages=100,size='4KiB'}]", "router.virtual_channels=1", "router.buffer=4KiB"]
+    settings = [f"--set={value}" for value in (ring, *jam, "faults=[]", "transport.kind=none")]
+    warpsim("sweep", HERE / "design.toml", *settings, "--vary=traffic.0.load=0.05,0.17,0.19", "--seeds=8", "--out=sweep")
+    runs = pandas.read_csv(tmp_path / "sweep/results.csv")
+    jams = list((runs["outcome"] == "deadlocked").groupby(runs["traffic.0.load"]).sum())
+    assert jams[0] == 0 and any(0 < count < 8 for count in jams)
     page = report(tmp_path / "sweep")
     for title in "Latency against load", "Any result against any key":
         [line] = traces(page, title)
-        assert [symbol == "x" for symbol in line["marker"]["symbol"]] == [False, True]
-        assert line["hovertext"][1].endswith("2 of 3 seeds did not complete")
+        for count, symbol, hint in zip(jams, line["marker"]["symbol"], line["hovertext"], strict=True):
+            assert (symbol == "x") == hint.endswith(f"{count} of 8 seeds did not complete") == (0 < count < 8)
         assert "At a cross" in card(page, title).inner_text()
 
 
@@ -167,21 +169,23 @@ def test_side_by_side_has_each_jobs_step_and_each_services_first_token(run: Run,
     assert chat["first token: mean"] == f"{network(service)['traffic'][0]['time_to_first_token_ps']['mean'] / 1e9:.3g} ms"
 
 
-def test_a_steps_parts_memory_and_collectives_are_shown_beside_a_run_that_lacks_them(
-    run: Run, report: Report, tmp_path: Path
-) -> None:
-    new = run("new", scenario=EXAMPLES / "two-jobs.toml")
-    old = shutil.copytree(new, tmp_path / "old")
+def test_a_steps_parts_memory_and_collectives_are_shown_beside_a_run_that_lacks_them(run: Run, report: Report) -> None:
+    folders = [run(name, scenario=EXAMPLES / "two-jobs.toml") for name in ("new", "old")]
+    page, file = report(*folders), folders[0] / "report.html"
+    # A result that was edited is refused, so the page gets these round figures instead.
+    data = page.locator("#study").text_content() or ""
+    study = json.loads(data)
     kinds = {"tensor": 8e6, "context": 0, "expert": 4e6, "data": 7e6, "pipeline": 1e6}
     ring = {"operation": "allreduce", "bytes": 2**20, "ranks": 8, "algorithm": "ring", "protocol": "ll128"}
     times = {"iteration_time_ps": 100e6, "exposed_communication_ps": 20e6}
     split = {"computing_ps": 70e6, "bubble_ps": 10e6, "exposed_by_kind_ps": kinds, "memory_bytes": 61 * 2**30}
-    for folder, own in (new, {**split, "collectives": [{**ring, "bus_bandwidth_bps": 350e9}]}), (old, {"collectives": 9}):
-        whole = json.loads((folder / "result.json").read_text())
-        job = {key: value for key, value in whole["network"]["traffic"][0].items() if key not in split}
-        whole["network"]["traffic"] = [{**job, **times, **own}]
-        (folder / "result.json").write_text(json.dumps(whole))
-    page = report(new, old)
+    owns = [{**split, "collectives": [{**ring, "bus_bandwidth_bps": 350e9}]}, {"collectives": 9}]
+    for figures, own in zip((one["result"]["network"] for one in study["runs"]), owns, strict=True):
+        job = {key: value for key, value in figures["traffic"][0].items() if key not in split}
+        figures["traffic"] = [{**job, **times, **own}]
+    file.write_text(file.read_text().replace(data, json.dumps(study)))
+    page.reload()
+    check_drawn(page)
     shown = [[row[key] for key in ("computing", "bubble", "memory of a rank")] for row in rows(page, "Iterations")]
     assert shown == [["70 µs", "10 µs", "61 GiB"], ["–", "–", "–"]]
     assert {bar["name"]: bar["x"] for bar in traces(page, "Where an iteration's time goes")} == {
