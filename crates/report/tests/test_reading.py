@@ -122,6 +122,11 @@ def test_a_run_that_fails_its_expectations_opens_with_that(run: Run, report: Rep
     assert notices.first.locator("tr").first.inner_text().startswith("not met")
 
 
+def test_runs_of_which_one_lost_messages_open_with_that(run: Run, report: Report) -> None:
+    page = report(run("sound"), run("lossy", "transport.kind=none"))
+    assert page.locator(".notice").first.inner_text().split("\n") == ["Did not complete: 1 of 2 runs", "lossy: lossy"]
+
+
 @pytest.mark.parametrize(("times", "last_us"), [(50, 100), (80, 160)])
 def test_the_marks_of_a_flapping_link_go_on_to_its_last_repair(run: Run, report: Report, times: int, last_us: int) -> None:
     flaps = f"faults=[{{kind='link-down',routers=[0,1],at='1us',repair_at='2us',every='2us',times={times}}}]"
@@ -195,11 +200,11 @@ def test_a_steps_parts_memory_and_collectives_are_shown_beside_a_run_that_lacks_
         "exposed communication and bubble": [20],
     }
     assert [list(row.values()) for row in rows(page, "Collectives")] == [
-        ["new", "allreduce", "1 MiB", "8", "ring", "ll128", "350 Gbps"]
+        ["new", "allreduce", "1 MiB", "8", "ring", "ll128", "350 Gbps (43.8 GB/s)"]
     ]
 
 
-def test_printing_cuts_no_table_off(warpsim: Command, report: Report, tmp_path: Path) -> None:
+def test_printing_cuts_no_table_or_chart_off(warpsim: Command, report: Report, tmp_path: Path) -> None:
     few = ["--set=faults=[]", "--set=traffic.0.messages=2", f"--set={SWITCH}"]
     warpsim("sweep", HERE / "design.toml", *few, "--vary=seed=1:30:1", "--out=sweep")
     page = report(tmp_path / "sweep")
@@ -208,6 +213,12 @@ def test_printing_cuts_no_table_off(warpsim: Command, report: Report, tmp_path: 
     is_cut = "box => box.scrollHeight > box.clientHeight + 1 || box.scrollWidth > box.clientWidth + 1"
     assert len(rows(page, "Results")) == 30
     assert not any(page.locator(".scroller, pre").evaluate_all(f"boxes => boxes.map({is_cut})"))
+    # Plotly redraws for a window that is narrower, and not for paper.
+    page.set_viewport_size({"width": 1360, "height": 900})
+    page.reload()
+    check_drawn(page)
+    page.evaluate("document.body.style.width = '718px', dispatchEvent(new Event('beforeprint'))")
+    assert page.locator(".nsewdrag").evaluate_all("areas => areas.every(it => it.getBoundingClientRect().right < 718)")
 
 
 @pytest.mark.parametrize("width", [390, 950, 1360])

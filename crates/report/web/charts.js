@@ -71,6 +71,13 @@ function draw(box, traces, { height = 320, ...layout }) {
   return box;
 }
 
+// Plotly does not redraw for paper, so there a chart is scaled to fit.
+const drawings = () => document.querySelectorAll(".main-svg");
+addEventListener("beforeprint", () =>
+  drawings().forEach((svg) => svg.setAttribute("viewBox", `0 0 ${svg.getAttribute("width")} ${svg.getAttribute("height")}`)),
+);
+addEventListener("afterprint", () => drawings().forEach((svg) => svg.removeAttribute("viewBox")));
+
 const chart = (traces, layout) => draw(chartBox(), traces, layout);
 
 function axis(title, more) {

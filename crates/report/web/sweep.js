@@ -19,6 +19,12 @@ const DOUBTS = [
     note: "At a cross, some seeds did not complete, and the mean is of the others alone. ",
   },
   {
+    holds: warnsOf("out_of_memory"),
+    symbol: () => "x-open",
+    words: "out of memory",
+    note: "At a hollow cross, a job needs more memory than its GPUs have. ",
+  },
+  {
     holds: warnsOf("saturated"),
     symbol: (usual) => `${usual}-open`,
     words: "saturated",
@@ -26,9 +32,9 @@ const DOUBTS = [
   },
   {
     holds: warnsOf("not_steady"),
-    symbol: (usual) => `${usual}-open-dot`,
+    symbol: () => "hourglass-open",
     words: "not steady",
-    note: "A hollow point with a dot was not in a steady state, and may be saturated. ",
+    note: "At an hourglass, a run was not in a steady state, and may be saturated. ",
   },
 ];
 

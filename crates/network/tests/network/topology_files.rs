@@ -129,7 +129,8 @@ fn dot_has_chains_subgraphs_defaults_and_kinds_of_node() {
 #[test]
 fn edges_there_and_back_in_a_directed_graph_are_one_link() {
     assert_same("digraph { 1 -> 2 -> 1; 2 -> 3; e0 -> 1 -> e0; 3 -> e1 }", "1,2 2,3 1,e0 3,e1");
-    assert_same("graph { 1 -- 2 -- 1 }", "1,2 1,2");
+    let parallel = graph("graph { 1 -- 2 -- 1 }").with("topology.both_ways = 'two-cables'");
+    assert_eq!(behaviour(&parallel), behaviour(&graph("1,2\n1,2")));
     assert_same("strict graph { 1 -- 2 -- 1 }", "1,2");
 }
 

@@ -370,7 +370,7 @@ fn a_goal_ranks_nics_share_a_link_with_a_warning_or_have_an_endpoint_each() {
             )
         }))
     };
-    let with = |keys| goal_with(&[&swap(1), &swap(0)], keys);
+    let with = |keys| goal_with(&[&swap(1), &swap(0)], keys).with(UNRELIABLE);
     let end = |keys| account(&with(keys).check())["end_time_ps"].as_u64().unwrap() / 1000;
     assert!(warnings(with("")).contains("the 4 nics of each rank in a.goal all share one endpoint's link"));
     assert_eq!([warnings(with("nics = 1")), warnings(with("nics = 4"))], ["", ""]);

@@ -15,7 +15,8 @@ function entriesOf(runs, is, compared) {
 /** A table of entries, with those of the [heading, value, format] columns that any of them has a value for. */
 function entriesTable(entries, columns) {
   const used = columns.filter(([, value]) => entries.some(({ job }) => Number.isFinite(value(job))));
-  const row = ({ job, label }) => [label, ...used.map(([, value, format]) => format(value(job)))];
+  const flag = (run) => warnsOf("out_of_memory")(run) && element("span.flag", "out of memory");
+  const row = ({ run, job, label }) => [[label, "memory_bytes" in job && flag(run)], ...used.map(([, value, format]) => format(value(job)))];
   return table(["", ...used.map(([heading]) => heading)], entries.map(row));
 }
 
@@ -85,7 +86,8 @@ function collectivesCard(entries) {
     count(it.ranks),
     it.algorithm,
     it.protocol ?? "–",
-    rate(it.bus_bandwidth_bps),
+    // GPU libraries give it in bytes.
+    [rate(it.bus_bandwidth_bps), it.bus_bandwidth_bps > 0 && ` (${figure(it.bus_bandwidth_bps / 8e9)} GB/s)`],
   ];
   const rows = entries.flatMap(({ job, label }) => job.collectives.map(row(label)));
   const headings = ["", "operation", "size", "ranks", "algorithm", "protocol", "bus bandwidth"];

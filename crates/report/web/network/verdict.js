@@ -82,6 +82,9 @@ function verdictsSection(runs, resultless) {
   const doubt = unjudged.some((run) => run.diagnostic || run.crash) ? "bad" : "wary";
   const reasons = list(unjudged, (run) => `${run.label}: ${failureOf(run).word}`);
   const gaps = reasons && notice(doubt, `Not judged: ${share(unjudged)}`, reasons);
+  const broken = runs.filter((run) => ["lossy", "unfinished"].includes(failureOf(run)?.word));
+  const outcomes = list(broken, (run) => `${run.label}: ${failureOf(run).word}`);
+  const losses = outcomes && notice("bad", `Did not complete: ${share(broken)}`, outcomes);
   const severity = missed.length ? "bad" : gaps ? doubt : "good";
-  return section("Verdicts", worstFirst(gaps, proofs, judged.length > 0 && notice(severity, title, misses)));
+  return section("Verdicts", worstFirst(gaps, losses, proofs, judged.length > 0 && notice(severity, title, misses)));
 }
