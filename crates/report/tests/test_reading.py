@@ -64,9 +64,8 @@ def test_a_reset_of_the_heat_map_brings_back_the_axes_of_its_present_view(run: R
 
 
 def test_an_overloaded_point_is_hollow_without_a_steady_window(warpsim: Command, report: Report, tmp_path: Path) -> None:
-    flood = "traffic=[{kind='incast',to=[0],messages=600,size='1KiB'}]"
-    settings = [f"--set={value}" for value in (SWITCH, flood, "faults=[]")]
-    warpsim("sweep", HERE / "design.toml", *settings, "--vary=traffic.0.load=0.03,0.2,0.9", "--out=sweep")
+    # At the highest load, the senders run out of messages within the example's window.
+    warpsim("sweep", EXAMPLES / "dragonfly.toml", "--vary=traffic.0.load=0.1,0.5,0.9", "--out=sweep")
     page = report(tmp_path / "sweep")
     [line] = traces(page, "Latency against load")
     assert ["-open" in symbol for symbol in line["marker"]["symbol"]] == [False, True, True]
