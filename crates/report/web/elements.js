@@ -35,13 +35,13 @@ function tiles(...figures) {
 }
 
 function notice(severity, title, ...body) {
-  return element(`div.notice.${severity}`, element("strong", title), body);
+  return Object.assign(element(`div.notice.${severity}`, element("strong", title), body), { severity });
 }
 
 /** Some notices, with the bad ones first. */
 function worstFirst(...notices) {
   const all = notices.flat(Infinity).filter(Boolean);
-  return [true, false].flatMap((isBad) => all.filter((one) => one.classList.contains("bad") === isBad));
+  return [true, false].flatMap((isBad) => all.filter((one) => (one.severity === "bad") === isBad));
 }
 
 /** Figures are set to the right, unless the table is of `words`. */

@@ -17,7 +17,7 @@ mod rows;
 
 pub use self::heading::{Column, Heading, Naming};
 pub use self::marks::Marks;
-use self::rows::{BLANK, LOOK_AHEAD, Title, heading_cells};
+use self::rows::{BLANK, LOOK_AHEAD, Title, has_words, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
@@ -76,9 +76,8 @@ impl<'t, const N: usize> Table<'t, N> {
             rows.commented_heading = has_only_names.then_some(heading.line);
         }
         // Spreadsheets name their separator so.
-        let has_words =
-            |title: &&Title| title.cells[0] != "sep=" && title.cells.concat().contains(char::is_alphabetic);
-        rows.remark = above.iter().find(has_words).map(|title| title.line).or(rows.remark);
+        let is_remark = |title: &&Title| title.cells[0] != "sep=" && has_words(&title.cells.join(" "));
+        rows.remark = above.iter().find(is_remark).map(|title| title.line).or(rows.remark);
         let table = Self { heading, titles: above, rows };
         table.layout().check(text, 0, columns)?;
         Ok(table)
@@ -154,8 +153,9 @@ impl<'t, const N: usize> Table<'t, N> {
         ))
     }
 
-    pub fn marks(&self) -> Marks {
-        self.rows.marks(&self.places())
+    /// As the numbers of these columns show them.
+    pub fn marks(&self, columns: [usize; 2]) -> Marks {
+        self.rows.marks(&columns.map(|column| self.places()[column]))
     }
 
     /// Those of a whole number, which has no use for decimals. Spreadsheets of any language part cells by tabs.

@@ -128,8 +128,7 @@ impl<'t> Rows<'t> {
             let Some(whole) = self.lines.next() else { return Ok(None) };
             self.line += 1;
             let text = uncommented(whole, self.separator, &self.free_text);
-            if whole[text.len()..].contains(char::is_alphabetic) && self.commented_heading != Some(self.line)
-            {
+            if has_words(&whole[text.len()..]) && self.commented_heading != Some(self.line) {
                 self.remark.get_or_insert(self.line);
             }
             if !text.trim().bytes().all(is_empty) {
@@ -188,6 +187,12 @@ impl<'t> Rows<'t> {
             self.line += 1;
         }
     }
+}
+
+/// A ruler, such as `-----` or `xxxxx`, has none.
+pub fn has_words(text: &str) -> bool {
+    let is_ruler = |run: &str| run.len() > 4 && run.bytes().all(|byte| byte == run.as_bytes()[0]);
+    text.split(|c: char| !c.is_alphabetic()).any(|run| !run.is_empty() && !is_ruler(run))
 }
 
 /// Whether the text `after` a `#` reads like the rest of the cell `before` it: it follows without a space, or is one word

@@ -12,6 +12,7 @@ const UNIT: &str = "give the distribution a `unit`, such as \"1460B\" for packet
 const HEADING: &str = "begin with a heading that calls one column `size` and one `cdf`";
 
 const SIZE: usize = 0;
+const SHARE: usize = 1;
 const COLUMNS: [Column; 2] = [
     Column {
         names: &["size", "bytes"],
@@ -63,7 +64,7 @@ pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
     if unit.is_none() {
         table.check_columns_of_units(&COLUMNS[SIZE], UNIT)?;
     }
-    let (places, marks) = (table.places(), table.marks());
+    let (places, marks) = (table.places(), table.marks([SIZE, SHARE]));
     let of_sizes = if unit.is_none_or(|unit| unit == 1) { table.marks_of_counts(marks) } else { marks };
     let unused = table.unused(|_| false);
     let mut file = Points { points: Vec::new(), is_in_steps: false, has_unit: unit.is_some(), unused };

@@ -61,7 +61,8 @@ const UNDECLARED: &str = "has no unit, and the words in line";
 
 #[test]
 fn a_bare_number_is_refused_in_a_file_that_has_any_words_which_are_not_read() {
-    for words in ["# arrival in ms", "# Zeit in Mikrosekunden", "# 单位：微秒", "# a test", "Traffic"] {
+    for words in ["# arrival in ms", "# Zeit in Mikrosekunden", "# 单位：微秒", "# a test", "# s", "Traffic"]
+    {
         let [times, sizes] =
             ["5,0,1,10B", "time_us,src,dst,size\n5,0,1,10"].map(|rows| format!("{words}\n{rows}"));
         assert_refused(
@@ -102,7 +103,7 @@ fn a_bare_number_is_refused_in_a_file_that_has_any_words_which_are_not_read() {
 fn a_unit_in_the_heading_the_cell_or_the_scenario_holds_whatever_a_comment_says() {
     for text in [
         "5,0,1,10000",
-        "#######\n5,0,1,10000 # ---",
+        "#######\n#xxxxxx\n5,0,1,10000 # ---",
         "# time_ps,src,dst,size\n5,0,1,10000",
         "# times in ns, sizes in kB\n0.005ns,0,1,10kB",
         "Buffer size (MB),32\ntime_ps,src,dst,size_kB\n5,0,1,10",
@@ -185,6 +186,7 @@ fn marks_between_thousands_are_read_where_the_table_shows_what_they_are() {
     ] {
         assert_eq!(messages(&trace(text)), [[1500, 0, 1, 1_048_576], [2_000_000, 2, 3, 4000]], "{text}");
     }
+    assert_same("from,to,latency_us\n10.10.10.100,10.10.10.101,1.500", "0,1,1500ns");
     assert_refused(
         trace,
         &[

@@ -2,9 +2,9 @@
 
 use foldhash::HashMap;
 
-use super::Options;
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::Fields;
+use super::options::Options;
 
 /// A name and a value. One whose value is empty is as good as absent.
 pub type Attribute<'a> = (&'a str, &'a str);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::{HashMap, HashSet};
 use warpsim_model::LpId;
 
-use super::BothWays;
+use super::options::BothWays;
 use super::rating::Rating;
 use super::wiring::{Cable, Wiring};
 use crate::layout::names::Names;

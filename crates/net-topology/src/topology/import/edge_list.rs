@@ -3,9 +3,9 @@
 use foldhash::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
-use super::Options;
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::{BANDWIDTH, Fields, LATENCY};
+use super::options::Options;
 use super::rating::Rating;
 use crate::table_file::{Column, Marks, Row, Table, cell, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
@@ -87,7 +87,7 @@ struct Reader<'a> {
 impl<'a> Reader<'a> {
     fn read(table: &mut Table<4>, options: Options<'a>) -> Result<Builder, Flaw> {
         let (builder, endpoint_prefix) = (Builder::new(options.both_ways), options.endpoint_prefix);
-        let mut reader = Self { builder, endpoint_prefix, marks: table.marks(), ..Self::default() };
+        let mut reader = Self { builder, endpoint_prefix, marks: table.marks([2, 3]), ..Self::default() };
         let (places, mut links) = (table.places(), 0);
         let headings = table.heading.iter().flat_map(|heading| heading.cells.iter().map(String::as_str));
         let (others, names): (Vec<_>, Vec<_>) =

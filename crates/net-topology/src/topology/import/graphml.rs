@@ -3,10 +3,10 @@
 use foldhash::{HashMap, HashSet};
 use roxmltree::{Document, Node as Element, ParsingOptions};
 
-use super::Options;
 use super::attributed::{Attribute, Graph, KIND_KEYS};
 use super::builder::{Builder, number};
 use super::fields::Fields;
+use super::options::Options;
 use crate::text_file::{Flaw, LineIndex, at};
 
 const FORM: &str = "give one `graph` of `node`s and `edge`s, whose `latency` and `bandwidth` have units, \

@@ -12,6 +12,7 @@ mod graphml;
 mod htsim;
 mod ibnetdiscover;
 mod ns3;
+mod options;
 mod rating;
 mod wiring;
 
@@ -20,6 +21,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Time};
 
 use self::builder::Builder;
+pub use self::options::{BothWays, Options};
 pub use self::rating::Rating;
 pub use self::wiring::Wiring;
 use super::blueprint::KEYS;
@@ -42,23 +44,6 @@ pub enum Format {
     Graphml,
     /// The tiers of a fat tree, in htsim's `.topo`.
     Htsim,
-}
-
-/// What a pair of nodes that is listed in both orders stands for.
-#[derive(Clone, Copy, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum BothWays {
-    /// The two ends of one cable, as in a table of each switch's neighbours.
-    OneCable,
-    /// Parallel cables.
-    TwoCables,
-}
-
-/// What the scenario says of a file that [has free names](Format::has_free_names).
-#[derive(Clone, Copy)]
-pub struct Options<'a> {
-    pub endpoint_prefix: Option<&'a str>,
-    pub both_ways: Option<BothWays>,
 }
 
 impl Format {

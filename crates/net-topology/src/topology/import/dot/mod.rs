@@ -5,9 +5,9 @@ mod syntax;
 
 use self::flatten::Flattened;
 use self::syntax::FORM;
-use super::Options;
 use super::attributed::Graph;
 use super::builder::Builder;
+use super::options::Options;
 use crate::text_file::{self, Flaw, at};
 
 /// Whether a file begins like such a file.

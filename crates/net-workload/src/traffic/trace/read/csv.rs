@@ -64,7 +64,7 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
         table.titles.iter().rev().try_for_each(|title| check_title(&title.row()))?;
     }
     let own_units = [time_unit.is_some(), size_unit.is_some()];
-    let (size_unit, of_quantities) = (size_unit.or(terms.size_unit), table.marks());
+    let (size_unit, of_quantities) = (size_unit.or(terms.size_unit), table.marks([TIME, SIZE]));
     let mut marks = [table.marks_of_counts(of_quantities); 4];
     marks[TIME] = of_quantities;
     if size_unit.is_some_and(|unit| unit > 1) {
