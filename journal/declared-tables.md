@@ -23,6 +23,8 @@ Only a heading, a cell or the scenario says what a number is. Words are never re
 
 **The cost** is that some files which were read rightly are refused: `# a test` above `0,0,1,4096`, a distribution under `KB,CDF`, and a row among spaces that leaves off its last cells. Each refusal names a one-line fix.
 
+At first the marks of all cells counted as evidence, so a switch called `10.10.10.100` would have made `1.500` µs a thousand times too long. Only the columns of quantities count now.
+
 ## Gzip
 
 `flate2` unpacks any file that begins with gzip's two bytes, in the one place that opens files. Chakra's own tools keep the plain name, so the name can't decide. Whether a trace is too large to hold goes by
@@ -40,6 +42,9 @@ what it unpacks to, which is counted up to that limit. A gzip trailer has only t
 
 A notice took the engine's lookahead, so an unused link of 50 ns halved a schedule of large sends across a link of 50 µs. Each now takes its own idle path: between ranks, to and from a trigger, within an
 inference service, and from where a watched packet is lost to its sender.
+
+The main job and `bench/fat-tree-collectives`, which lose packets, keep their results byte for byte. Walking the path does not show in a profile of `examples/inference.toml`,
+and takes under 2% of `examples/dragonfly.toml` with 3% of loss on every link.
 
 **A wrong first guess** was to give that delay to all. The notice that a send has started only tells its receiver the order of messages, and a message waits for it. Of two shortest paths with different
 latencies it could take the slower, and hold up a message that took the other. So it still goes ahead of any packet, by `tell_ahead`. No figure depends on how far ahead.

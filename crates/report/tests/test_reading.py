@@ -91,7 +91,7 @@ def test_a_point_with_seeds_that_failed_is_a_cross(warpsim: Command, report: Rep
 def test_a_search_gives_its_answer_and_one_curve(warpsim: Command, report: Report, tmp_path: Path) -> None:
     warpsim("saturate", EXAMPLES / "fifo-switch.toml", "--out=search")
     page, found = report(tmp_path / "search"), json.loads((tmp_path / "search/saturation.json").read_text())
-    answer = f"It saturates at a load of about {found['load']}: {found['low']} was carried, and {found['high']} was not."
+    answer = f"It saturates at a load of about {found['load']}, between {found['low']} and {found['high']}."
     assert page.locator(".notice strong").first.inner_text() == answer
     [line] = traces(page, "Latency against load")
     assert line["x"] == [trial["load"] for trial in found["curve"] if not trial["saturated"]]

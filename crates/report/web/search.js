@@ -3,13 +3,10 @@
 /** A service is tried at rates, and other traffic at loads. */
 const quantityOf = (found) => ("rate" in found ? "rate" : "load");
 
-/** In the words of the command. */
-function answerOf({ rate, load, low, high }) {
-  if (rate !== undefined) return `It can serve about ${count(rate)} requests a second.`;
-  if (low === 0) return `It is saturated even at a load of ${high}.`;
-  if (high === 1) return `It carries every load that was tried, up to ${low}.`;
-  return `It saturates at a load of about ${load}: ${low} was carried, and ${high} was not.`;
-}
+const answerOf = ({ rate, load, low, high }) =>
+  rate === undefined
+    ? `It saturates at a load of about ${load}, between ${low} and ${high}.`
+    : `It can serve about ${count(rate)} requests a second.`;
 
 function answerNotice({ name, found }) {
   const [key, { low, notes = [], within_expectations: within }] = [quantityOf(found), found];
@@ -18,8 +15,8 @@ function answerNotice({ name, found }) {
     (within.low > 0
       ? `It meets its expectations up to a ${key} of ${within.low}${within.high ? `, and not at ${within.high}` : ""}.`
       : `It meets its expectations at no ${key} that was tried.`);
-  const remarks = [target, ...notes].filter(Boolean).map((text) => element("p", withCode(text)));
-  const severity = low === 0 || within?.low === 0 ? "bad" : notes.length ? "wary" : "good";
+  const remarks = [target, within?.unmet, notes].flat().filter(Boolean).map((text) => element("p", withCode(text)));
+  const severity = within?.low === 0 ? "bad" : notes.length || low === 0 ? "wary" : "good";
   return notice(severity, [name && `${name}: `, answerOf(found)], remarks);
 }
 

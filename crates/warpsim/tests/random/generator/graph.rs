@@ -44,7 +44,7 @@ pub fn generate(dice: &mut Dice, scenario: &mut Scenario) -> Topology {
             lines.insert(0, "from,to".into());
         }
         if !matches!(other, Some(("ns3" | "ibnetdiscover", _))) {
-            keys["both_ways"] = json!("two-cables");
+            keys["both_ways"] = json!(if links.len().is_multiple_of(5) { "one-cable" } else { "two-cables" });
         }
         scenario.add_file("txt", lines)
     });

@@ -1,5 +1,7 @@
 //! Traces in each format. An operation depends only on earlier ones, so a trace can end unless it is spoilt on purpose.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use super::Scenario;
@@ -18,11 +20,12 @@ pub fn flow(dice: &mut Dice, ranks: u64) -> (u64, u64) {
 pub fn message_list(dice: &mut Dice, members: &[u64], scenario: &mut Scenario) -> (Value, u64) {
     let messages = dice.number(1..=200);
     let mut lines = Vec::from_iter(dice.maybe(0.5, |_| "time_ps,source,destination,bytes".into()));
+    let size_unit = (lines.is_empty() && messages.is_multiple_of(3)).then_some("1B");
     for _ in 0..messages {
         let (source, destination) = flow(dice, members.len() as u64);
         lines.push(format!("{},{source},{destination},{}", dice.index(40) * 250_000, bytes(dice)));
     }
-    (json!({ "kind": "trace", "file": scenario.add_file("csv", lines) }), messages)
+    (json!({ "kind": "trace", "file": scenario.add_file("csv", lines), "size_unit": size_unit }), messages)
 }
 
 /// The operations of one rank of a GOAL schedule.
@@ -45,8 +48,11 @@ impl Rank {
 }
 
 pub fn goal(dice: &mut Dice, members: &[u64], scenario: &mut Scenario) -> (Value, u64) {
-    let (count, messages) = (members.len() as u64, dice.number(1..=120));
-    let mut ranks = vec![Rank::default(); members.len()];
+    let messages = dice.number(1..=120);
+    let are_distinct = BTreeSet::from_iter(members).len() == members.len();
+    let nics = (are_distinct && members.len() >= 4 && messages.is_multiple_of(3)).then_some(2);
+    let count = members.len() as u64 / nics.unwrap_or(1);
+    let mut ranks = vec![Rank::default(); count as usize];
     // Each message has its own tag, so a wildcard source can't take another receive's message.
     for tag in 0..messages {
         let ((source, destination), size) = (flow(dice, count), bytes(dice));
@@ -68,6 +74,7 @@ pub fn goal(dice: &mut Dice, members: &[u64], scenario: &mut Scenario) -> (Value
         "format": (messages % 2 == 0).then_some("goal"),
         "file": scenario.add_file("goal", [format!("num_ranks {count}")].into_iter().chain(blocks).collect()),
         "time_unit": dice.maybe(0.3, |dice| dice.pick(&["ps", "2.5ns"])),
+        "nics": nics,
         "eager_limit": dice.maybe(0.5, |dice| format!("{}B", bytes(dice))),
     });
     (keys, messages)
