@@ -229,3 +229,13 @@ def test_the_top_bar_covers_no_heading(run: Run, report: Report, width: int) -> 
         bar = page.locator("header").bounding_box()
         heading = page.locator(re.sub(r".*#(.*)", r'[id="\1"] h2', link.get_attribute("href") or "")).bounding_box()
         assert bar and heading and heading["y"] >= max(0, bar["y"] + bar["height"])
+
+
+def test_a_real_steps_parts_add_up_and_a_job_that_fits_no_gpu_is_flagged(run: Run, report: Report) -> None:
+    folder = run("out", "host.memory=1MiB", scenario=EXAMPLES / "two-jobs.toml")
+    page, job = report(folder), network(folder)["traffic"][0]
+    assert "out of memory" in rows(page, "Iterations")[0][""]
+    bars = {bar["name"]: bar["x"][0] for bar in traces(page, "Where an iteration's time goes") if bar["y"][0] == 0}
+    kind, longest = max(job["exposed_by_kind_ps"].items(), key=lambda pair: pair[1])
+    shares = [bars[name] / sum(bars.values()) for name in ("computing", f"exposed: {kind}")]
+    assert shares == pytest.approx([part / job["iteration_time_ps"] for part in (job["computing_ps"], longest)])

@@ -103,7 +103,7 @@ fn routes_are_those_of_a_search_of_the_whole_network() {
         dragonfly(4, 6, 2),
         "kind = 'fat-tree', radix = 6, tiers = 3".into(),
         "kind = 'fat-tree', radix = 8, tiers = 2".into(),
-        "kind = 'graph', file = 'wiring'".into(),
+        "kind = 'graph', file = 'wiring', both_ways = 'two-cables'".into(),
     ];
     let (mut random, mut found, mut cut_off) = (Random::new(1, 0), 0, 0);
     for (name, percent) in topologies.iter().flat_map(|name| [2, 10, 40, 150].map(|percent| (name, percent)))
