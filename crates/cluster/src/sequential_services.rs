@@ -1,6 +1,6 @@
 //! What a sequential run asks of its `--store` and its `--etcd`. It has no host, and commits only when a signal stops it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
@@ -24,13 +24,16 @@ pub struct SequentialServices {
     /// What names them.
     pub settings: Settings,
     /// The ids that its folder remembers from stores.
-    former_ids: BTreeMap<RunId, bool>,
+    former_ids: BTreeSet<RunId>,
+    /// Likewise from etcds.
+    ids_in_etcds: BTreeSet<RunId>,
 }
 
 impl SequentialServices {
     /// Reads the run's folder, and asks nothing of them yet.
     pub fn new(settings: Settings, simulation: &dyn Simulation) -> Result<Self, Error> {
-        Ok(Self { former_ids: remembered_alone(&settings, simulation)?.ids_in_stores(), settings })
+        let memory = remembered_alone(&settings, simulation)?;
+        Ok(Self { former_ids: memory.ids_in_stores(), ids_in_etcds: memory.ids_in_etcds(), settings })
     }
 
     /// Fails, as a host does, if a bucket refuses the run's settings.
@@ -46,7 +49,7 @@ impl SequentialServices {
         let in_etcd = self.propose(Proposal::Read).await?.filter(|state| state.number > 0);
         let (in_store, listing) = persist(async || self.search_store().await).await?;
         let ids = listing.last_commits().into_keys().chain(in_etcd.as_ref().map(|state| state.run)).collect();
-        Ok((in_etcd.and_then(|state| state.commit).map_or(in_store, |it| in_store.max(it.time())), ids))
+        Ok((in_etcd.map_or(in_store, |state| in_store.max(state.last_commit())), ids))
     }
 
     /// The last commit under the run's name, or under any that its ids lead to.
@@ -54,7 +57,7 @@ impl SequentialServices {
         let Some((all, own)) = self.used_store()? else { return Ok(Default::default()) };
         let mut ids = own.run_ids().await.map_err(failed)?;
         let last = own.checkpoints().await.map_err(failed)?.pop_last().map_or(Time::ZERO, |last| last.time);
-        ids.extend(self.former_ids.keys());
+        ids.extend(&self.former_ids);
         if ids.is_empty() {
             return Ok((last, Listing::default()));
         }
@@ -119,7 +122,7 @@ impl SequentialServices {
         checkpoint: CheckpointId,
         remember: impl FnOnce([Option<RunId>; 2]) -> Result<(), Error>,
     ) -> Result<bool, Error> {
-        let in_etcd = self.propose(Proposal::Read).await?.and_then(|state| Some(state.commit?.time()));
+        let in_etcd = self.propose(Proposal::Read).await?.map(|state| state.last_commit());
         let (last, listing) = persist(async || self.search_store().await).await?;
         if in_etcd.max(Some(last)) > Some(checkpoint.time) {
             return Ok(false);
@@ -145,8 +148,14 @@ impl SequentialServices {
         if let Some(lease) = etcds_lease.max((persist(marks).await?.len() > 1).then_some(STORE_LEASE)) {
             sleep(lease + LEASE + 2 * PRINTING).await;
         }
-        let taken =
-            self.propose(Proposal::Commit(commit.clone(), vec![vec![HostId(0)]], Duration::ZERO)).await?;
+        let taken = self
+            .propose(Proposal::Commit(
+                commit.clone(),
+                vec![vec![HostId(0)]],
+                Duration::ZERO,
+                self.ids_in_etcds.clone(),
+            ))
+            .await?;
         let is_last = async |in_etcd: Option<RunState>| -> Result<bool, Error> {
             Ok(in_etcd.is_none_or(|it| it.epoch == checkpoint.epoch && it.commit.as_ref() == Some(&commit))
                 && persist(marks).await?.last().is_none_or(|&(latest, _)| latest <= checkpoint.time))

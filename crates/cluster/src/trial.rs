@@ -29,7 +29,7 @@ impl Settings {
         for _ in &self.etcd {
             match etcd.propose(&Proposal::Read, ETCD_LIMIT).await {
                 Ok(state) => {
-                    return self.require_not_past("--etcd", state.commit.map_or(Time::ZERO, |it| it.time()));
+                    return self.require_not_past("--etcd", state.last_commit());
                 }
                 Err(failure) => why = failure,
             }

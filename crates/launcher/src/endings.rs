@@ -100,7 +100,7 @@ impl Launcher<'_> {
                 self.display.warn(&format!("{host} has given up: {why}"));
             }
             Ok(Ending::Left(has_handed_over)) => {
-                supervisor.note_left();
+                supervisor.note_left(has_handed_over);
                 let how =
                     if has_handed_over { "handed over and left" } else { "left, and could not hand over" };
                 self.display.warn(&format!("{host} has {how}"));
@@ -109,7 +109,7 @@ impl Launcher<'_> {
             Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
             Ok(ending) => {
                 if let Ending::Reached(commit) = &ending {
-                    self.show_commit(commit.clone());
+                    self.show_commit(host, commit.clone());
                     if !self.release_commit(timeouts::LAST_COMMIT[0]) {
                         let why = "the run reached --until, but can't commit it, because the launcher can't record it";
                         return Err(Error::Other(why.into()));

@@ -2,52 +2,35 @@
 //! first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::Metadata;
-use std::io::BufReader;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::process::geteuid;
-use serde::{Deserialize, Serialize};
 use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
     Folder, LOCK, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in,
     saved_name, say_if_slow,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
-use warpsim_store::{Lock, own};
+use warpsim_recovery::{AuthorityKind, HostId, timeouts};
+use warpsim_store::Lock;
 use warpsim_transport::Hosts;
 
 use super::Fleet;
 use super::collection::Collection;
+use super::forwarding::ForwardingNote;
 use super::gathered::Gathered;
 use super::holdings::Transfer;
 use super::logins::Logins;
+use super::machine_list::MachineList;
 use super::protocol::{HostConfig, Query, encode};
+use super::recorder::Recorder;
 use crate::failure::{Failure, While};
 use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
 use crate::preemption::StopSignals;
 use crate::records::Stores;
 use crate::{directory, display};
 
-/// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
-pub(super) const FILE: &str = "machines.json";
 const LOGIN_PAUSE: Duration = Duration::from_secs(2);
-
-/// The machines that were listed at the launcher's last commit.
-#[derive(Serialize, Deserialize)]
-pub(super) struct FormerMachines {
-    /// That launcher's id. A copy of its folder has another, and must leave the original's hosts alone.
-    launcher: Option<RunId>,
-    /// Whether that commit went to a store, so that they have none of its files.
-    had_store: bool,
-    /// Each with the number of one of its hosts.
-    machines: BTreeMap<String, HostId>,
-    /// The words of its `--launch`. A Slurm job has none.
-    template: Option<Vec<String>>,
-}
 
 /// The start of the run that asks.
 struct Start<'a> {
@@ -61,34 +44,49 @@ struct Start<'a> {
 
 /// Tells `config` of the latest checkpoint that this machine has, or can get from the run's former machines. Those are left alone
 /// while another launcher lives, which the lock shows. The `floor` comes with whether a run on this machine has made it.
+/// The machines that the run has `moved_to`, by its hosts' notes, count as former ones. All are written down before any is asked.
 pub(super) fn find_checkpoint(
     (fleet, config): (&Fleet, &mut HostConfig),
-    out: &Path,
+    (out, recorder): (&Path, &mut Recorder),
     (floor, has_run_here): (Time, bool),
-    gathered: &mut Gathered,
+    (gathered, moved_to): (&mut Gathered, &BTreeSet<String>),
     signals: &StopSignals,
-) -> (Recalled, Option<Lock>) {
+) -> Result<(Recalled, Option<Lock>), Failure> {
     let slow = display::warn_if_disk_is_slow(out);
-    let listed = config.hosts.0.iter().map(|host| host.name.as_str()).collect();
-    let start = Start { out, settings: &config.settings, listed, template: fleet.template(), signals };
-    let (former, (lock, is_alone)) = (FormerMachines::read(&start), start.lock_as_launcher());
+    let (own, listed) =
+        (MachineList::of(fleet, config), config.hosts.0.iter().map(|host| host.name.as_str()));
+    let start = Start {
+        out,
+        settings: &config.settings,
+        listed: listed.collect(),
+        template: fleet.template(),
+        signals,
+    };
+    let (mut former, (lock, is_alone)) = (MachineList::read(&start.records()), start.lock_as_launcher());
+    if !moved_to.is_empty() {
+        former.take_if(|former| former.launcher != own.launcher);
+        former.get_or_insert_with(|| own.clone()).follow(moved_to);
+    }
+    recorder.write_down(own.clone(), former.as_ref())?;
     let lacks_machines = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
     let may_lack_folders = floor > Time::ZERO && (has_run_here || lacks_machines);
     let (mut found, mut recalled) = (gathered.inherit(may_lack_folders), Recalled::default());
     drop(slow);
-    if let Some(former) = former.filter(|_| lacks_machines && is_alone) {
+    if let Some(former) = former.as_mut().filter(|_| lacks_machines && is_alone) {
         recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
+        recorder.write_down(own, Some(former))?;
         found = gathered.inherit(may_lack_folders);
     }
     config.gathered = found.map(|found| (found, lacks_machines));
-    (recalled, lock)
+    config.former_machines = former.into_iter().flat_map(|former| former.machines.into_keys()).collect();
+    Ok((recalled, lock))
 }
 
 /// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
 pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) -> Result<(), Failure> {
     let slow = display::warn_if_disk_is_slow(out);
     let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
-    let Some(former) = FormerMachines::read(&start) else { return Ok(()) };
+    let Some(mut former) = MachineList::read(&start.records()) else { return Ok(()) };
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
     let found = gathered.inherit(true);
@@ -136,39 +134,19 @@ impl Start<'_> {
     }
 
     /// What the machines of this launcher's run are asked.
-    fn query(&self, launcher: RunId) -> Query {
+    fn query(&self, launcher: RunId, floor: Time) -> Query {
         let name = saved_name(&self.settings.job);
         let run = match LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd) {
             Some(run) => (AuthorityKind::Etcd, run),
             None => (AuthorityKind::Launcher(launcher), launcher),
         };
-        Query::Recall { out: self.settings.out.clone(), name, run }
+        let note =
+            ForwardingNote { after: floor, machines: self.listed.iter().map(|&it| it.to_owned()).collect() };
+        Query::Recall { out: self.settings.out.clone(), name, run, note }
     }
 }
 
-impl FormerMachines {
-    /// The text of the [`FILE`] for the hosts that are listed now.
-    pub fn describe(fleet: &Fleet, config: &HostConfig) -> Vec<u8> {
-        let hosts = config.hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
-        let machines = hosts.filter(|(_, host)| !config.edits.removed.contains(host)).collect();
-        serde_json::to_vec(&Self {
-            launcher: config.launch.run,
-            had_store: config.settings.store.is_some(),
-            machines,
-            template: fleet.template().map(Vec::from),
-        })
-        .expect("it is plain data")
-    }
-
-    fn read(start: &Start) -> Option<Self> {
-        let file = own::open(&start.records().join(FILE)).ok()?;
-        let mut former: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
-        // Whoever could have written the file would choose a command for this user to run.
-        let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
-        former.template.take_if(|_| !file.metadata().is_ok_and(is_private));
-        Some(former)
-    }
-
+impl MachineList {
     /// Those whose disks this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`, since
     /// only their records matter then.
     fn out_of_sight(&self, start: &Start, has_last_checkpoint: bool) -> Vec<&str> {
@@ -180,19 +158,37 @@ impl FormerMachines {
 
     /// Whether so many of them could have all copies of a file.
     fn could_have_all_copies(&self, machines: usize) -> bool {
-        machines >= self.machines.len().clamp(1, COPIES)
+        machines >= self.copies
+    }
+
+    /// Adds the machines that notes name, and says whether any is new. The run may have had a single one of those.
+    fn follow(&mut self, moved_to: &BTreeSet<String>) -> bool {
+        let known = self.machines.len();
+        self.add(moved_to.iter().cloned().zip((0..).map(HostId)));
+        let is_news = self.machines.len() > known;
+        if is_news {
+            (self.had_store, self.copies) = (false, self.copies.min(moved_to.len()));
+        }
+        is_news
     }
 
     /// Asks them, even if their folders are on this disk, since a host that still runs keeps its own locked. The user is told if
     /// the last commit, at `floor`, may stay out of sight.
-    fn recall(&self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
+    fn recall(&mut self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
         let _notice =
             say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
-        let mut dropped = self.out_of_sight(start, here >= floor);
         if self.had_store || start.has_gone_on_in_a_store() {
             return Recalled::default();
         }
-        let recalled = self.ask(start, dropped.len(), (gathered, here), floor).unwrap_or_default();
+        let recalled = loop {
+            let dropped = self.out_of_sight(start, here >= floor).len();
+            let mut recalled = self.ask(start, dropped, (gathered, here), floor).unwrap_or_default();
+            recalled.moved_to.retain(|machine| !start.listed.contains(machine.as_str()));
+            if !self.follow(&recalled.moved_to) {
+                break recalled;
+            }
+        };
+        let mut dropped = self.out_of_sight(start, here >= floor);
         dropped.retain(|&machine| !recalled.answered.contains(machine));
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
             let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
@@ -223,7 +219,7 @@ impl FormerMachines {
         }
         let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
         let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
-        let mut logins = Logins::open(&fleet, machines, &start.query(launcher));
+        let mut logins = Logins::open(&fleet, machines, &start.query(launcher, floor));
         let lacked = if here < floor { floor } else { Time::ZERO };
         let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
         let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
@@ -276,6 +272,7 @@ impl FormerMachines {
                 recalled.answered.insert(machine.clone());
                 recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| machine.clone()));
                 recalled.floor = recalled.floor.max(offer.recorded);
+                recalled.moved_to.extend(offer.moved_to.iter().cloned());
                 collection.note_offer(host, offer);
             } else {
                 failed.insert(host, machine);
@@ -330,6 +327,8 @@ pub(super) struct Recalled {
     /// The latest checkpoint of which they have every file.
     whole: Time,
     answered: BTreeSet<String>,
+    /// The machines that their [notes](ForwardingNote) name.
+    moved_to: BTreeSet<String>,
     /// Those on which no host of the run is left.
     pub stopped: Vec<String>,
 }

@@ -37,6 +37,8 @@ pub(super) struct Offer {
     pub files: BTreeSet<FileId>,
     /// The time of its last record, whether or not it has files of that.
     pub recorded: Time,
+    /// The machines on which the run has gone on, if the launcher may not know of them.
+    pub moved_to: BTreeSet<String>,
 }
 
 impl Offer {

@@ -12,7 +12,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
     Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    saved_name, say_if_slow,
+    last_recorded, saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
@@ -22,8 +22,10 @@ use warpsim_transport::Secret;
 
 use super::checkpoint_transfer;
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
+use super::forwarding::ForwardingNote;
 use super::grace_period::GracePeriod;
 use super::holdings::Transfer;
+use super::machine_list;
 use super::protocol::{self, HostConfig, HostMessage, Update};
 use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;
@@ -137,6 +139,17 @@ fn serve(
     let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
+    let name = saved_name(&settings.job);
+    if !is_local && !config.launch.has_committed && settings.store.is_none() {
+        let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).machines;
+        unasked.retain(|it| {
+            !config.former_machines.contains(it) && hosts.0.iter().all(|host| host.name.as_str() != it)
+        });
+        if !unasked.is_empty() {
+            launchers.broadcast(&HostMessage::Moved(unasked));
+            return Err(Error::Other("the run has gone on on other machines".into()));
+        }
+    }
     let simulation = scenario::rebuild(&settings.job, models)?;
     if !is_local {
         let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| display::warn(&text));
@@ -149,11 +162,11 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let host_count = hosts.0.len() as u32;
+    let (host_count, first_listed) = (hosts.0.len() as u32, machine_list::listed(&hosts, &edits));
     let disk = || Stores::of_host(&folder, &settings.job);
     let mut unread = io::Cursor::default();
     if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
-        let place = folder.path().join(saved_name(&settings.job));
+        let place = folder.path().join(&name);
         let given = checkpoint_transfer::given_files(&place, gathered.0.commit.checkpoint);
         // Were it to go on, it would compute from zero, and the next launcher would only attach to it.
         let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), (&disk, given), launchers);
@@ -195,8 +208,11 @@ fn serve(
         }
         thread::spawn(move || handler.follow(login, unread.chain(io::stdin().lock()), is_local));
     };
-    let mut place_in_epoch = None;
+    let (mut place_in_epoch, mut listed) = (None, first_listed);
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
+        if let Some(StatusEvent { status: Status::Roster(hosts, edits), .. }) = &status {
+            listed = machine_list::listed(hosts, edits);
+        }
         if let Some(StatusEvent {
             status: Status::Announcement(Announcement::Started { roster, .. }), ..
         }) = &status
@@ -231,6 +247,12 @@ fn serve(
         return ending;
     }
     let ending = ending?;
+    if matches!(ending, Ending::Left(_)) && !is_local {
+        let after = last_recorded(folder.path(), &name)?;
+        ForwardingNote { after, machines: listed.into_keys().collect() }
+            .leave(&out, &name)
+            .while_("noting where the run has gone")?;
+    }
     if let Ending::Reached(commit) = &ending {
         let send = |contribution| {
             launchers.broadcast(&HostMessage::Partial(contribution));

@@ -23,6 +23,7 @@ mod endings;
 mod failures;
 mod fleet;
 mod former_machines;
+mod forwarding;
 mod gathered;
 mod gathering;
 mod grace_period;
@@ -33,6 +34,7 @@ mod leftovers;
 mod lines;
 mod link_lag;
 mod logins;
+mod machine_list;
 mod outage;
 mod process;
 mod protocol;
@@ -153,6 +155,8 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
+    /// The machines that a host's note has named.
+    moved_to: BTreeSet<String>,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -164,6 +168,28 @@ pub fn run(
     display: &mut Display,
     launch: Instant,
     signals: StopSignals,
+) -> Result<(), Failure> {
+    let mut moved_to = BTreeSet::new();
+    loop {
+        let (known, start) = (moved_to.len(), (fleet.clone(), settings.clone(), signals.clone()));
+        let ending = launch_hosts(start, simulation, claim, display, launch, &mut moved_to);
+        if moved_to.len() == known {
+            return ending;
+        }
+        display.warn(
+            "the run has gone on on machines that this folder does not know of, so those are asked first",
+        );
+    }
+}
+
+/// It ends early if a host's [note](forwarding) adds to the machines that the run has `moved_to`.
+fn launch_hosts(
+    (fleet, settings, signals): (Fleet, Settings, StopSignals),
+    simulation: &dyn Simulation,
+    claim: &Claim,
+    display: &mut Display,
+    launch: Instant,
+    moved_to: &mut BTreeSet<String>,
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
@@ -177,19 +203,23 @@ pub fn run(
         let written = noted.and_then(|()| id.renew(out, "", Time::ZERO));
         written.while_(format_args!("writing in {}", folder.display()))?;
     }
-    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
+    let mut recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
     let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
-    if let Some(recorder) = &recorder {
+    if let Some(recorder) = &mut recorder {
         (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
         // The former machines' later commit must not pass for a sign that this folder was removed.
         admit_start(out, config.settings.options.until, floor)?;
-        recorder.remember_machines(&fleet, &config);
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         let has_run_here = recorder.hosts_floor > recorder.synced();
-        (recalled, _lock) =
-            find_checkpoint((&fleet, &mut config), out, (floor, has_run_here), gathered, &signals);
+        (recalled, _lock) = find_checkpoint(
+            (&fleet, &mut config),
+            (out, recorder),
+            (floor, has_run_here),
+            (gathered, moved_to),
+            &signals,
+        )?;
     }
     let floor = floor.max(recalled.floor);
     config.launch.floor = floor;
@@ -216,6 +246,7 @@ pub fn run(
         launcher.launched = Some(LaunchedHosts::open(out, &config.hosts)?);
     }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
+    moved_to.append(&mut launcher.moved_to);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
@@ -278,6 +309,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         processor_times: ProcessorTimes::new(),
+        former_machines: BTreeSet::new(),
         only_stop: false,
         overwrite: Default::default(),
         launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
@@ -324,6 +356,7 @@ impl<'a> Launcher<'a> {
             attaching: None,
             has_more_events: false,
             is_taken_over: false,
+            moved_to: BTreeSet::new(),
         }
     }
 
@@ -420,6 +453,10 @@ impl<'a> Launcher<'a> {
                 }
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
+                }
+                ProcessEvent::Message(HostMessage::Moved(machines)) if self.last_commit.is_none() => {
+                    self.moved_to = machines;
+                    return Err(Error::Other("the run has gone on on other machines".into()).into());
                 }
                 ProcessEvent::Message(HostMessage::Heartbeat) => {
                     let supervisor = &self.supervisors[host.index()];

@@ -48,7 +48,7 @@ impl Launcher<'_> {
                 {
                     self.show_start(host, started.clone());
                 }
-                self.show_commit(commit)
+                self.show_commit(host, commit)
             }
             Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
             status => self.display.show(status),
@@ -153,11 +153,27 @@ impl Launcher<'_> {
         commit.time() >= self.floor && Some(commit.time()) > self.last_commit
     }
 
+    /// The hosts that have made a commit which this one announces, with their machines, unless they have handed over since. An earlier
+    /// launcher may have added some that this one has yet to hear of.
+    fn members_beside(&self, announcer: HostId) -> Option<Vec<(String, HostId)>> {
+        let members = self.starts.iter().rev().find_map(|(_, start)| match start {
+            Announcement::Started { roster, .. } => {
+                Some(Vec::from_iter(roster.iter().map(|it| it.0))).filter(|it| it.contains(&announcer))
+            }
+            _ => None,
+        })?;
+        let hosts =
+            members.iter().map(|host| self.supervisors.get(host.index())).collect::<Option<Vec<_>>>()?;
+        let machine = |it: &Supervisor| (self.fleet.hosts[it.host].name.as_str().to_owned(), it.host);
+        Some(hosts.into_iter().filter(|it| !it.has_handed_over).map(machine).collect())
+    }
+
     /// Records a commit and then shows it, unless a later one has been shown already.
-    pub(super) fn show_commit(&mut self, commit: CommitDelta) {
+    pub(super) fn show_commit(&mut self, announcer: HostId, commit: CommitDelta) {
         if self.is_news(&commit) {
             // Lines keep their order while the disk is well. One that is not must not hold up all else.
-            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit));
+            let members = self.members_beside(announcer);
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit, members));
             self.held_back = Some(commit);
             self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }

@@ -1,6 +1,7 @@
 //! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use warpsim_recovery::{AuthorityKind, Ending, Memory, ProcessorTimes};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
+use super::forwarding::ForwardingNote;
 use super::holdings::{Holdings, Transfer};
 use super::starts::Login;
 use crate::overwrite_order::{FolderMark, Overwrite};
@@ -65,6 +67,8 @@ pub(super) struct HostConfig {
     pub memory: Memory,
     /// A checkpoint on its disk that hosts may lack, and whether any machine that had it is no longer listed.
     pub gathered: Option<(Holdings, bool)>,
+    /// Those that the launcher knows the run to have had.
+    pub former_machines: BTreeSet<String>,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
     pub overwrite: Overwrite,
@@ -84,6 +88,8 @@ pub(super) enum Query {
         /// The [name](warpsim_cluster::saved_name) of its checkpoints' folders.
         name: String,
         run: (AuthorityKind, RunId),
+        /// Where it goes on. A run on the launcher's own machine names none.
+        note: ForwardingNote,
     },
 }
 
@@ -104,6 +110,8 @@ pub(super) enum Update {
 pub(super) enum HostMessage {
     /// The host is running. It sends this when it starts, and then every [`HEARTBEAT_INTERVAL`].
     Heartbeat,
+    /// It takes no part, since its disk says that the run has gone on on these machines, which the launcher has not asked.
+    Moved(BTreeSet<String>),
     /// Something to show to the user.
     Status(StatusEvent),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.

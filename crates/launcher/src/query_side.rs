@@ -10,6 +10,7 @@ use warpsim_recovery::{AuthorityKind, Memory};
 use warpsim_transport::Secret;
 
 use super::control_socket::stop_other_launches;
+use super::forwarding::{self, ForwardingNote};
 use super::holdings::{Offer, Transfer};
 use super::protocol::{Query, decode, encode};
 use crate::failure::{Failure, While};
@@ -28,9 +29,12 @@ pub fn answer_query() -> Result<(), Failure> {
             let keeps_checkpoints = order.is_none() || order != crate::set_aside::order_in(&settings.out);
             say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
-        Some(Query::Recall { out, name, run }) => {
+        Some(Query::Recall { out, name, run, note }) => {
             let places = recall(&out, &name, run)?;
-            say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));
+            let moved_to = ForwardingNote::read(&out, &name, note.after).machines;
+            // A disk that can't be written must still hand over its files.
+            _ = note.leave(&out, &name);
+            say(&Transfer::Offer(Offer { moved_to, ..Offer::of(&places, Time::ZERO) }));
             while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
                 files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
             }
@@ -69,6 +73,5 @@ fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> R
     if memory.run_under(authority) == Some(run) {
         stop_other_launches(out, &Secret::generate());
     }
-    let places = folders.iter().map(|(_, folder)| folder.join(name)).filter(|place| place.exists());
-    Ok(places.filter_map(|place| Stores::in_folder(&place).ok()).collect())
+    Ok(forwarding::places(out, name).filter_map(|place| Stores::in_folder(&place).ok()).collect())
 }

@@ -7,19 +7,16 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use warpsim_catalog::{Commit, CommitDelta};
+use warpsim_catalog::{Commit, CommitDelta, HostId};
 use warpsim_cluster::{
     Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, remembered_in, saved_name,
-    write_privately,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
-use super::fleet::Fleet;
-use super::former_machines::{self, FormerMachines};
-use super::protocol::HostConfig;
+use super::machine_list::{MachineFile, MachineList};
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
 
@@ -50,7 +47,7 @@ async fn discard_damaged(store: &Store) {
 pub(super) struct Recorder {
     folder: PathBuf,
     next_look: Instant,
-    commits: mpsc::Sender<Commit>,
+    commits: mpsc::Sender<(Commit, Option<(u64, MachineList)>)>,
     answers: mpsc::Receiver<Result<Time, String>>,
     synced: Time,
     /// The last commit in the hosts' folders on this disk, when it was opened. An earlier run on this machine may have
@@ -59,8 +56,10 @@ pub(super) struct Recorder {
     /// What the folder remembered of a store or an etcd then, and where to send what it is to remember by the next commit.
     pub remembered: Memory,
     notes: mpsc::Sender<Note>,
-    /// Likewise for the machines that are listed.
-    rosters: mpsc::Sender<Vec<u8>>,
+    machines: MachineFile,
+    /// The machines that are listed, as they were last written down, and those that it has last had remain.
+    listed: Option<(u64, MachineList)>,
+    remaining: Option<(u64, MachineList)>,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
     has_complained: bool,
 }
@@ -80,7 +79,7 @@ impl Recorder {
                 recorded => hosts_floor = hosts_floor.max(recorded?),
             }
         }
-        let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
+        let ((commits, to_record), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
         start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
@@ -89,9 +88,10 @@ impl Recorder {
         let remembered = memory.memory().with_folders(&in_folders, synced);
         let ((notes, to_note), mut noted) = (mpsc::channel(), Vec::new());
         let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
-        let ((rosters, new_rosters), mut roster, records) =
-            (mpsc::channel::<Vec<u8>>(), None, folder.clone());
-        let mut record = move |commit: &Commit| {
+        let machines = MachineFile::new(folder.clone());
+        let (list, mut to_remain) = (machines.clone(), None);
+        let mut record = move |(commit, remaining): &(Commit, Option<_>)| {
+            to_remain = remaining.clone().or(to_remain.take());
             // Only a launcher that starts makes the secret, so the folder has been removed since.
             if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
@@ -100,18 +100,15 @@ impl Recorder {
             noted.extend(to_note.try_iter());
             memory.update(&noted, has_other_authority).map_err(|error| error.to_string())?;
             noted.clear();
-            roster = new_rosters.try_iter().last().or(roster.take());
-            if let Some(text) = &roster {
-                write_privately(&records, former_machines::FILE, text).map_err(|error| error.to_string())?;
-                roster = None;
-            }
+            to_remain.iter().try_for_each(|it| list.strike_out(it)).map_err(|error| error.to_string())?;
+            to_remain = None;
             // If the folder is being removed, the next commit gives it the id again.
             unless_absent(id.renew(&out, &name, commit.time())).map(drop).map_err(|error| error.to_string())
         };
         let serve = move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {
-                let written = record(&commit).map(|()| commit.time());
+                let written = record(&commit).map(|()| commit.0.time());
                 let is_written = written.is_ok();
                 if answer.send(written).is_err() {
                     return;
@@ -134,7 +131,9 @@ impl Recorder {
             hosts_floor,
             remembered,
             notes,
-            rosters,
+            machines,
+            listed: None,
+            remaining: None,
             has_complained: false,
         })
     }
@@ -143,8 +142,11 @@ impl Recorder {
         _ = self.notes.send(note);
     }
 
-    pub fn remember_machines(&self, fleet: &Fleet, config: &HostConfig) {
-        _ = self.rosters.send(FormerMachines::describe(fleet, config));
+    /// Syncs the machines that are `listed` now, beside the `former` ones and any that are written down already.
+    pub fn write_down(&mut self, listed: MachineList, former: Option<&MachineList>) -> Result<(), Failure> {
+        let (additions, written) = self.machines.write_down(listed.clone().after(former.cloned()));
+        self.listed = Some((additions, listed));
+        written.while_("writing down the run's machines")
     }
 
     /// The time of the last commit that is recorded.
@@ -171,8 +173,17 @@ impl Recorder {
     /// Begins to record a commit. Returns whether the disk has been keeping up.
     ///
     /// The record is abridged, since a floor needs no rows.
-    pub fn record(&self, &CommitDelta { checkpoint, totals, .. }: &CommitDelta) -> bool {
-        self.commits.send(Commit::abridged(checkpoint, totals)).is_ok() && !self.has_complained
+    /// Once it is synced, all machines are struck out but those that are listed, and the commit's `members`, if those are known.
+    pub fn record(&mut self, commit: &CommitDelta, members: Option<Vec<(String, HostId)>>) -> bool {
+        let remaining = self.listed.clone().zip(members).map(|((additions, mut list), members)| {
+            let listed = list.machines.len();
+            list.add(members);
+            list.copies = if list.machines.len() > listed { 1 } else { list.copies };
+            (additions, list)
+        });
+        let news = remaining.filter(|it| self.remaining.replace(it.clone()).as_ref() != Some(it));
+        self.commits.send((Commit::abridged(commit.checkpoint, commit.totals), news)).is_ok()
+            && !self.has_complained
     }
 
     /// Waits at most this long for a commit of this time to be recorded, and says so if it is not.
@@ -221,7 +232,9 @@ mod tests {
             hosts_floor: Time::ZERO,
             remembered: Memory::default(),
             notes: mpsc::channel().0,
-            rosters: mpsc::channel().0,
+            machines: MachineFile::new(folder.path().into()),
+            listed: None,
+            remaining: None,
             has_complained: false,
         };
         assert!((0..100).filter_map(|_| recorder.look()).count() < 100);

@@ -8,6 +8,7 @@ use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::explain_refusal;
 
+use super::machine_list::MachineList;
 use super::protocol::{HostConfig, Update, encode};
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
@@ -22,8 +23,10 @@ impl Launcher<'_> {
             return;
         }
         self.fleet.hosts = config.hosts.clone();
-        self.recorder.iter().for_each(|recorder| recorder.remember_machines(&self.fleet, config));
-        if let Some(Err(failure)) = self.launched.as_mut().map(|launched| launched.add(&config.hosts)) {
+        let written =
+            self.recorder.as_mut().map(|it| it.write_down(MachineList::of(&self.fleet, config), None));
+        let launched = self.launched.as_mut().map(|launched| launched.add(&config.hosts));
+        for failure in written.into_iter().chain(launched).filter_map(Result::err) {
             self.display.warn(&failure.to_string());
         }
         for host in (self.supervisors.len() as u32..config.hosts.0.len() as u32).map(HostId) {

@@ -61,6 +61,8 @@ pub(super) struct Supervisor {
     pub gave_up: Option<String>,
     /// Whether its line has been removed from the hosts file. It is then not started again.
     pub is_removed: bool,
+    /// Whether it has left since it was last started, and other machines have its files.
+    pub has_handed_over: bool,
     /// Whether its line was added after the launch. Its machine may still be booting, which is no reason to end the run.
     pub is_added: bool,
 }
@@ -98,6 +100,7 @@ impl Supervisor {
             failures: None,
             gave_up: None,
             is_removed: false,
+            has_handed_over: false,
             is_added: false,
         }
     }
@@ -119,6 +122,7 @@ impl Supervisor {
 
     /// Runs the command, and sends it the encoded [`HostConfig`](super::protocol::HostConfig).
     pub fn start(&mut self, command: Command, config: Arc<str>) -> io::Result<()> {
+        self.has_handed_over = false;
         let (host, events) = (self.host, self.events.clone());
         let process = Process::spawn(command, &self.claim, move |event| drop(events.send((host, event))))?;
         process.send(config);
@@ -327,7 +331,8 @@ impl Supervisor {
     }
 
     /// Takes note that the host has left at a signal. Its machine may be about to go.
-    pub fn note_left(&mut self) {
+    pub fn note_left(&mut self, has_handed_over: bool) {
+        self.has_handed_over = has_handed_over;
         self.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
     }
 

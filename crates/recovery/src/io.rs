@@ -1,6 +1,6 @@
 //! What a [`Node`](crate::Node) is told by its host, and what it asks of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,7 +126,7 @@ pub enum Action {
 #[derive(Clone, Debug)]
 pub struct FormerNames {
     /// The ids that it has had there, each with whether only copies of folders remember it.
-    pub ids: BTreeMap<RunId, bool>,
+    pub ids: BTreeSet<RunId>,
     /// The last commit that they know of.
     pub floor: Time,
 }

@@ -5,6 +5,7 @@ mod etcd;
 mod first_launch;
 mod launcher_id;
 mod memory;
+pub(crate) mod shared_ids;
 
 pub(crate) use etcd::Etcd;
 pub(crate) use first_launch::refuse_latecomer;

@@ -1,7 +1,7 @@
 //! Finds the ids that a run's disks remember among the parts of a shared store, for a host or a sequential run.
 //!
-//! Hosts that were started by hand may be started again without having heard of a launcher, and the other way round. So a run that goes
-//! to or from their empty name takes its id along, and parts that share an id have one last commit.
+//! A folder may come back as it was before a move, and a move to another file system can't be told from a copy. So a run takes its
+//! ids along to each new default name, and parts that share an id have one last commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -12,8 +12,9 @@ use warpsim_model::Time;
 use warpsim_store::{Error, SharedStore, Store};
 
 use crate::Settings;
+use crate::authority::shared_ids::last_commits;
 use crate::context::Context;
-use crate::storage::shared_store::{persist, run_key};
+use crate::storage::shared_store::persist;
 
 /// How many parts are listed at once. A store may have thousands, and each listing waits for a round trip.
 const LISTINGS_AT_ONCE: usize = 16;
@@ -22,8 +23,7 @@ pub(super) const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What is looked for, where, and by whom.
 pub(crate) struct FormerIds<'a> {
-    /// Each with whether only copies of folders remember it.
-    pub ids: &'a BTreeMap<RunId, bool>,
+    pub ids: &'a BTreeSet<RunId>,
     pub all: &'a SharedStore,
     pub settings: &'a Settings,
     /// A host waits out the store's failures. With none, each request is made once.
@@ -42,18 +42,11 @@ impl Listing {
     /// For each id, the last commit in any part that it leads to, through ids that parts share. A run whose disks remember one
     /// of them has not lost its store, and announces nothing below that commit.
     pub fn last_commits(&self) -> BTreeMap<RunId, Time> {
-        let (mut times, mut has_changed) = (BTreeMap::new(), true);
-        while std::mem::take(&mut has_changed) {
-            for (ids, last) in &self.read {
-                let latest = ids.iter().filter_map(|id| times.get(id).copied()).fold(*last, Time::max);
-                ids.iter().for_each(|&id| has_changed |= times.insert(id, latest) != Some(latest));
-            }
-        }
-        times
+        last_commits(&self.read)
     }
 
-    fn count_parts_with(&self, id: &RunId) -> usize {
-        self.read.iter().filter(|(ids, _)| ids.contains(id)).count()
+    fn has(&self, id: &RunId) -> bool {
+        self.read.iter().any(|(ids, _)| ids.contains(id))
     }
 }
 
@@ -71,7 +64,7 @@ impl FormerIds<'_> {
         }
         let deadline = Instant::now() + REFUSAL_TIMEOUT;
         for part in failed {
-            let needs = self.ids.keys().any(|id| listing.count_parts_with(id) == 0);
+            let needs = self.ids.iter().any(|id| !listing.has(id));
             match ask_other_part(self.host, needs, deadline, || self.read(&part)).await {
                 Ok(found) => listing.read.push(found),
                 Err(error) => listing.unread.push((part, error)),
@@ -85,22 +78,11 @@ impl FormerIds<'_> {
         Ok((part.run_ids().await?, last.map_or(Time::ZERO, |last| last.time)))
     }
 
-    /// Adds them to the run's `own` part, if either part has the empty name.
+    /// Adds those that were found to the run's `own` part, unless a `--run-name` makes it another run.
     pub async fn take_along(&self, own: &Store, listing: &Listing) -> Result<(), Error> {
-        let mut former =
-            BTreeSet::from_iter(self.ids.keys().copied().filter(|id| listing.count_parts_with(id) > 0));
+        let former = BTreeSet::from_iter(self.ids.iter().copied().filter(|id| listing.has(id)));
         if former.is_empty() || self.settings.has_run_name {
             return Ok(());
-        }
-        let nameless = run_key(&self.settings.job, "");
-        if self.settings.etcd_key != nameless {
-            let part = self.all.to_read(&nameless);
-            let theirs = match ask_other_part(self.host, true, Instant::now(), || part.run_ids()).await {
-                Err(error) if error.may_pass() => return Err(error),
-                answer => answer.unwrap_or_default(),
-            };
-            // A copy of a folder is a run of its own, if another path has taken the id already.
-            former.retain(|id| theirs.contains(id) && !(self.ids[id] && listing.count_parts_with(id) > 1));
         }
         for &id in former.difference(&ask(self.host, || own.run_ids()).await?) {
             ask(self.host, || own.add_run_id(id)).await?;

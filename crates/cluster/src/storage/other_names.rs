@@ -61,7 +61,7 @@ impl Search {
             (self.sought, self.unread) =
                 (Some(former), listing.unread.into_iter().map(|(part, _)| part).collect());
         }
-        let sought = self.sought.iter().flat_map(|former| former.ids.keys().copied());
+        let sought = self.sought.iter().flat_map(|former| former.ids.iter().copied());
         let missing = Vec::from_iter(sought.filter(|id| !self.found.contains_key(id)));
         if !missing.is_empty() && !self.unread.is_empty() && !context.settings.takes_over {
             self.retries.spawn(retry(
@@ -107,7 +107,7 @@ async fn adopt(
     own: &Store,
     (names, ids): (&FormerNames, &BTreeMap<RunId, Time>),
 ) -> Result<(), Error> {
-    let former = names.ids.keys().filter_map(|id| ids.get(id).copied()).max();
+    let former = names.ids.iter().filter_map(|id| ids.get(id).copied()).max();
     let floor = names.floor.max(former.unwrap_or_default());
     let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
     let (cuts, passed) = (&context.settings.options.cut_at, recorded.max(floor));

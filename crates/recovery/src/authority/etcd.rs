@@ -3,9 +3,10 @@
 //! Two groups of hosts that can't reach each other may both reach etcd. So each answer is a lease to print lines, and an epoch
 //! that shuts another out waits for that one's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use warpsim_catalog::{CommitDelta, EpochId};
+use warpsim_catalog::{CommitDelta, EpochId, RunId};
 use warpsim_model::Time;
 
 use super::{Holdup, Latest, Proposal, RunState};
@@ -22,6 +23,9 @@ const LONE_FAILURES: u32 = 3;
 pub(crate) struct Etcd {
     /// What it held when it last answered.
     pub state: Option<RunState>,
+    /// The ids that disks remember from etcds, which its next commit takes along, and the last commit under the names that have those.
+    pub former_ids: BTreeSet<RunId>,
+    under_other_names: Time,
     /// When the lease of that answer ends, by the real clock.
     lease_end: Duration,
     /// The [allowance](RunState::allowance) that answers as slow as that one call for.
@@ -72,7 +76,7 @@ impl Etcd {
         let others = state.commit.filter(|commit| commit.checkpoint.epoch != *id);
         Ok(Latest {
             run: state.run,
-            time: others.map_or(Time::ZERO, |commit| commit.time()),
+            time: others.map_or(Time::ZERO, |commit| commit.time()).max(self.under_other_names),
             ..Latest::default()
         })
     }
@@ -91,7 +95,15 @@ impl Etcd {
             if self.state.as_ref().is_some_and(|state| self.wanted_allowance < state.allowance) {
                 self.lease_end = Duration::ZERO;
             }
-            self.propose(Proposal::Commit(commit.clone(), manifest.collect(), self.wanted_allowance), cx);
+            self.propose(
+                Proposal::Commit(
+                    commit.clone(),
+                    manifest.collect(),
+                    self.wanted_allowance,
+                    self.former_ids.clone(),
+                ),
+                cx,
+            );
             return Err(Holdup::Pending);
         }
         Ok(())
@@ -151,6 +163,7 @@ impl Etcd {
                 if is_shut_out {
                     self.next_proposal = cx.now + leases(&state, cx) + timeouts::TURN;
                 }
+                self.under_other_names = self.under_other_names.max(state.under_other_names);
                 (self.state, self.outage) = (Some(state), None);
             }
             Err(why) => {

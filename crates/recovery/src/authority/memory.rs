@@ -4,7 +4,7 @@
 //! before it, so a later commit shows that it has been taken over from, and it is forgotten. A start may only repeat the last commit,
 //! so among equal times the later *generation* counts as later. That is one more at each change of authority.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::RunId;
@@ -29,8 +29,6 @@ pub(super) struct Run {
     generation: u32,
     /// Its id in its store, which is another if it has an etcd too.
     in_store: Option<RunId>,
-    /// Whether only copies of folders remember it.
-    is_copied: bool,
     /// The hash of the hosts file that it had by then.
     pub lines: u64,
     /// The machine of each host of its hosts file whose own folder is among these. Hosts on one machine need not share a disk.
@@ -79,7 +77,7 @@ impl Memory {
     pub fn note(&mut self, note: Note) {
         let Note { run, authority, floor, generation, in_store, lines, is_committed, machine } = note;
         let machines = machine.into_iter().collect();
-        let run = Run { id: run, authority, floor, generation, in_store, is_copied: false, lines, machines };
+        let run = Run { id: run, authority, floor, generation, in_store, lines, machines };
         let committed = if is_committed { run.order() } else { Default::default() };
         self.merge(&Self { committed, runs: vec![run] });
     }
@@ -100,7 +98,6 @@ impl Memory {
 
     /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.
     pub fn note_copied(&mut self) {
-        self.runs.iter_mut().for_each(|run| run.is_copied = true);
         self.forget_machines();
     }
 
@@ -130,7 +127,6 @@ impl Memory {
                             (known.floor, known.generation, known.lines) =
                                 (run.floor, run.generation, run.lines);
                         }
-                        known.is_copied &= run.is_copied;
                         known.machines.extend(&run.machines);
                     }
                     None => all.runs.push(run.clone()),
@@ -163,9 +159,14 @@ impl Memory {
         least.fold(self.committed.1, u32::max)
     }
 
-    /// The ids that the run has had in stores, each with whether only copies of folders remember it.
-    pub fn ids_in_stores(&self) -> BTreeMap<RunId, bool> {
-        self.runs.iter().filter_map(|run| Some((run.in_store?, run.is_copied))).collect()
+    /// The ids that the run has had in stores.
+    pub fn ids_in_stores(&self) -> BTreeSet<RunId> {
+        self.runs.iter().filter_map(|run| run.in_store).collect()
+    }
+
+    /// Likewise in etcds.
+    pub fn ids_in_etcds(&self) -> BTreeSet<RunId> {
+        self.runs.iter().filter(|run| run.authority == AuthorityKind::Etcd).map(|run| run.id).collect()
     }
 
     /// Whether a commit at this time ends any other run than this one.

@@ -1,5 +1,6 @@
 //! What is asked of etcd and of the store, and what they answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,9 +26,19 @@ pub struct RunState {
     pub manifest: Vec<Vec<HostId>>,
     /// How much longer than usual a lease may last, since answers are slow. The next epoch waits that much longer too.
     pub allowance: Duration,
+    /// The ids that the run had under other names. A start under one of those finds this value by them.
+    pub former_ids: BTreeSet<RunId>,
+    /// The last commit under the names that share an id with this one, if they were read with it.
+    #[serde(skip)]
+    pub under_other_names: Time,
 }
 
 impl RunState {
+    /// The time of the run's last commit, under any name that was read.
+    pub fn last_commit(&self) -> Time {
+        self.commit.as_ref().map_or(Time::ZERO, CommitDelta::time).max(self.under_other_names)
+    }
+
     /// For how long a leader that has just been shut out may still have a lease.
     pub fn longest_lease(&self) -> Duration {
         timeouts::ETCD_LEASE + self.allowance.min(timeouts::ETCD_ALLOWANCE)
@@ -43,8 +54,8 @@ pub enum Proposal {
     StartEpoch(EpochId, Vec<HostId>),
     /// Raise the allowance to this, if the epoch is still the one that may commit.
     Renew(EpochId, Duration),
-    /// Record this commit, with its manifest and the allowance from now on.
-    Commit(CommitDelta, Vec<Vec<HostId>>, Duration),
+    /// Record this commit, with its manifest, the allowance from now on, and the ids that the run has had.
+    Commit(CommitDelta, Vec<Vec<HostId>>, Duration, BTreeSet<RunId>),
 }
 
 impl Proposal {
@@ -62,12 +73,17 @@ impl Proposal {
             }),
             Self::Renew(epoch, allowance) => (epoch == current.epoch && allowance > current.allowance)
                 .then(|| RunState { allowance, ..current.clone() }),
-            Self::Commit(commit, manifest, allowance) => {
+            Self::Commit(commit, manifest, allowance, ids) => {
                 let is_onward = current.commit.as_ref().is_none_or(|last| last.time() <= commit.time());
                 (commit.checkpoint.epoch == current.epoch && is_onward).then(|| RunState {
                     commit: Some(commit),
                     manifest,
                     allowance,
+                    former_ids: ids
+                        .union(&current.former_ids)
+                        .copied()
+                        .filter(|&id| id != current.run)
+                        .collect(),
                     ..current.clone()
                 })
             }

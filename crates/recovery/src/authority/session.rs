@@ -104,6 +104,7 @@ impl Session {
                 in_store: cx.config.shared_store.then_some(self.store.run),
                 ..latest
             };
+            self.etcd.former_ids.extend(heard.memory.ids_in_etcds());
             epoch.standing = Standing::MayResume(latest);
             self.check_synced(epoch, latest.run, &heard, cx)?;
             epoch.standing = Standing::MayCommit(latest);
@@ -160,7 +161,7 @@ impl Session {
                 "{names} never answered, so a commit that no other host knows of is given up"
             ));
         }
-        let former = heard.memory.ids_in_stores().keys().filter_map(|id| in_store.get(id).copied()).max();
+        let former = heard.memory.ids_in_stores().iter().filter_map(|id| in_store.get(id).copied()).max();
         self.store.under_former_names = self.store.under_former_names.max(former.unwrap_or_default());
         Ok(Latest { time: latest.time.max(heard.floor).max(self.store.under_former_names), ..latest })
     }

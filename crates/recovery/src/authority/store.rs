@@ -4,7 +4,7 @@
 //! time in the store, and sees that no later one is marked. The answer is a lease. A leader that finds an earlier mark of another
 //! prints no commit until that one's lease is over. A run that has an etcd as well does the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use warpsim_catalog::{EpochId, RunId};
@@ -24,7 +24,7 @@ pub(crate) struct Store {
     /// The last commit under any name that the disks remember the run to have had.
     pub under_former_names: Time,
     /// The former ids that it has had its host look for.
-    sought: BTreeMap<RunId, bool>,
+    sought: BTreeSet<RunId>,
     /// This leader's name.
     name: u64,
     /// The request that is under way, with the real clock and the running time as it was sent.
@@ -49,9 +49,7 @@ impl Store {
     pub fn names_to_seek(&mut self, followers: &Followers) -> Option<FormerNames> {
         let (statuses, known) = (followers.values().map(|follower| &follower.status), self.sought.clone());
         let ids = statuses.clone().flat_map(|status| status.knowledge.memory.ids_in_stores());
-        for (id, is_copied) in ids.filter(|&(id, _)| id != self.run) {
-            *self.sought.entry(id).or_insert(true) &= is_copied;
-        }
+        self.sought.extend(ids.filter(|&id| id != self.run));
         let floor = || statuses.map(|status| status.floor).max().unwrap_or_default();
         (self.sought != known).then(|| FormerNames { ids: self.sought.clone(), floor: floor() })
     }

@@ -3,9 +3,11 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use rustix::process::Signal;
+
 use crate::launcher::launch_on_own_disks;
 use crate::membership::list;
-use crate::site::{Site, has_root};
+use crate::site::{Site, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 fn launched_on_four_of_seven() -> Site {
@@ -155,6 +157,102 @@ fn a_copy_of_a_launchers_folder_runs_no_command_from_it_and_names_the_machines_t
     let stderr = site.stderr();
     let notice = stderr.lines().find(|line| line.contains("which this run can't reach")).unwrap();
     assert!(machines.iter().all(|machine| notice.contains(machine)), "{notice}");
+}
+
+/// The machines in the launcher's list, by their numbers in the wiring.
+fn written_down(site: &Site) -> Vec<usize> {
+    let files = crate::files::files_in(&site.disk(0));
+    let list =
+        crate::files::json_in(files.iter().find(|file| file.ends_with("machines.json")).unwrap()).unwrap();
+    (0..7).filter(|&machine| list["machines"].get(site.wiring.address(machine)).is_some()).collect()
+}
+
+#[test]
+fn a_machine_is_written_down_before_its_host_starts_and_struck_out_only_after_a_commit_without_it() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    let (down, committed) = (site.path("down"), site.committed());
+    cut_power_of_launch(&mut site);
+    list(&site, 4..7);
+    fs::write(&down, "").unwrap();
+    let refusal = format!(
+        "case \"$*\" in *name-build*) ;; *) test -e {down:?} && touch {down:?}-tried && exit 255;; esac;"
+    );
+    fs::remove_file(site.path("ssh")).unwrap();
+    let prelude = refusal + &crate::launcher::own_disk(&site);
+    crate::launcher::launch(&mut site, "6", &prelude);
+    site.wait_until("it tries to start a host", |site| site.path("down-tried").exists().then_some(()));
+    assert_eq!(written_down(&site), Vec::from_iter(0..7));
+    fs::remove_file(down).unwrap();
+    site.wait_until("it commits", |site| (site.committed() > committed).then_some(()));
+    site.wait_until("the former machines are struck out", |site| {
+        (written_down(site) == [4, 5, 6]).then_some(())
+    });
+    site.finish();
+}
+
+#[test]
+fn a_commit_that_crosses_an_edit_of_the_hosts_file_strikes_out_none_of_the_machines_that_made_it() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(7));
+    list(&site, 0..4);
+    let later = Vec::from_iter((4..7).map(|machine| site.wiring.address(machine))).join("|");
+    let prelude = format!("case $machine in {later}) exit 255;; esac;") + &crate::launcher::own_disk(&site);
+    crate::launcher::launch(&mut site, "6", &prelude);
+    site.await_commit();
+    let disk = site.path(&format!("disk-of-{}", site.wiring.address(site.leader())));
+    let records = || {
+        crate::files::files_in(&disk).iter().filter(|it| it.with_file_name("").ends_with("commits")).count()
+    };
+    signal(&site.pid(0), Signal::STOP);
+    let (before, committed) = (records(), site.committed());
+    site.wait_until("the hosts have gone on", |_| (records() > before + 2).then_some(()));
+    list(&site, 4..7);
+    [Signal::HUP, Signal::CONT].into_iter().for_each(|it| signal(&site.pid(0), it));
+    site.wait_until("it has both", |site| {
+        (site.committed() > committed && site.stderr().contains("now lists")).then_some(())
+    });
+    assert_eq!(written_down(&site), Vec::from_iter(0..7));
+    cut_power_of_launch(&mut site);
+    fs::remove_file(site.path("ssh")).unwrap();
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+/// Its folder is put back by a copy, so it has another id too. The run has moved by a new launch, or by an edit of its hosts file.
+#[test]
+fn an_old_launcher_follows_the_run_from_the_machines_that_it_knows_to_the_later_ones() {
+    if !has_root() {
+        return;
+    }
+    for is_edited in [false, true] {
+        let mut site = launched_on_four_of_seven();
+        let (out, old) = (site.disk(0), site.path("old"));
+        signal(&site.pid(0), Signal::STOP);
+        shell(&format!("cp -a {out:?} {old:?}"));
+        list(&site, 4..7);
+        if is_edited {
+            [Signal::HUP, Signal::CONT].into_iter().for_each(|it| signal(&site.pid(0), it));
+            site.wait_until("they have left", |site| {
+                (site.stderr().matches("handed over and left").count() >= 4).then_some(())
+            });
+        } else {
+            cut_power_of_launch(&mut site);
+            site.survive(3, launch_on_own_disks);
+        }
+        (0..3).for_each(|_| site.await_commit());
+        cut_power_of_launch(&mut site);
+        shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
+        list(&site, 0..4);
+        assert_no_line_goes_back(&mut site, launch_on_own_disks);
+        assert!(!site.has_recomputed());
+        site.finish();
+    }
 }
 
 /// Has the logins to these machines fail while the shell's `condition` holds.

@@ -109,7 +109,7 @@ fn a_folder_that_missed_a_change_to_or_from_hosts_started_by_hand_takes_no_commi
 }
 
 #[test]
-fn a_copy_leaves_its_originals_last_commit_alone_though_the_run_was_once_started_by_hand() {
+fn a_copy_is_the_same_run_as_its_original_unless_it_is_given_a_name() {
     let mut site = Site::new(Wiring::loopback(1));
     site.flags = format!("--until 10us --store {}", site.path("store").display());
     site.start(0);
@@ -117,8 +117,27 @@ fn a_copy_leaves_its_originals_last_commit_alone_though_the_run_was_once_started
     site.flags.clear();
     assert_eq!(run(&mut site, 0, "--until 20us"), Some(0));
     shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
-    assert_eq!(run(&mut site, 1, "--until 40us"), Some(0));
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(2)));
+    assert_eq!(run(&mut site, 1, "--until 60us --run-name copy"), Some(0));
     assert_eq!(run(&mut site, 0, "--until 30us"), Some(0));
+    assert_eq!(run(&mut site, 2, "--until 50us"), Some(0));
+    assert_eq!(run(&mut site, 0, "--until 40us"), Some(2), "it goes back");
+}
+
+#[test]
+fn a_folder_that_is_restored_where_it_was_before_two_moves_takes_no_commit_back() {
+    for engine in ["--until 30us", "--until 30us --hosts 1"] {
+        let mut site = Site::new(Wiring::loopback(1));
+        let old = site.path("old");
+        assert_eq!(run(&mut site, 0, "--until 10us"), Some(0));
+        shell(&format!("cp -a {:?} {old:?}", site.disk(0)));
+        for (machine, until) in [(1, "--until 20us"), (2, "--until 40us")] {
+            shell(&format!("cp -a {0:?} {1:?}; rm -r {0:?}", site.disk(machine - 1), site.disk(machine)));
+            assert_eq!(run(&mut site, machine, until), Some(0));
+        }
+        shell(&format!("mv {old:?} {:?}", site.disk(0)));
+        assert_eq!(run(&mut site, 0, engine), Some(2), "it goes back");
+    }
 }
 
 #[test]
@@ -138,11 +157,11 @@ fn a_host_that_is_started_by_hand_again_takes_back_no_commit_of_the_runs_second_
 }
 
 #[test]
-fn a_launchers_folder_shares_the_commits_of_hosts_started_by_hand_if_it_is_moved_but_not_if_it_is_copied() {
+fn a_launchers_folder_shares_the_commits_of_hosts_started_by_hand_whether_it_is_moved_or_copied() {
     if !crate::site::has_root() {
         return;
     }
-    for (change, status) in [("mv", 2), ("cp -a", 0)] {
+    for change in ["mv", "cp -a"] {
         let mut site = Site::new(Wiring::loopback(1));
         let launch = |site: &mut Site, machine, until| {
             // The host has an empty disk each time.
@@ -173,6 +192,6 @@ fn a_launchers_folder_shares_the_commits_of_hosts_started_by_hand_if_it_is_moved
         ));
         shell(&format!("{change} {:?} {:?}", site.disk(0), site.disk(1)));
         launch(&mut site, 1, "40us");
-        assert_eq!(by_hand(&mut site, 2, "--until 30us"), Some(status), "after {change}");
+        assert_eq!(by_hand(&mut site, 2, "--until 30us"), Some(2), "after {change}");
     }
 }

@@ -424,13 +424,24 @@ fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
 }
 
 #[test]
+fn a_run_takes_back_no_commit_that_it_made_under_its_other_name() {
+    keeps_the_commits_of_its_other_name(false);
+}
+
+#[test]
 fn a_run_with_a_store_too_takes_back_no_commit_that_it_made_under_its_other_name() {
+    keeps_the_commits_of_its_other_name(true);
+}
+
+fn keeps_the_commits_of_its_other_name(has_store: bool) {
     let by_hand: fn(&mut Site) = |site| site.start(0);
     let run: fn(&mut Site) = |site| site.run(&["--workers", "1"]);
     for [former, next] in [[by_hand, run], [run, by_hand]] {
         let mut site = Site::new(Wiring::loopback(1));
         let etcd = Etcd::start(&mut site, "http", "");
-        let both = format!("{} --store {}", site.flags, site.path("store").display());
+        let store =
+            if has_store { format!("--store {}", site.path("store").display()) } else { String::new() };
+        let both = format!("{} {store}", site.flags);
         let (out, old) = (site.disk(0), site.path("old"));
         let mut status_of = |start: fn(&mut Site), flags: &str| {
             site.flags = format!("{both} {flags}");

@@ -43,6 +43,20 @@ pub struct Token {
 pub struct Range {
     #[prost(string, tag = 1)]
     pub key: String,
+    /// The first key after the range. Without it, the range is one key.
+    #[prost(string, tag = 2)]
+    pub end: String,
+}
+
+impl Range {
+    pub fn one(key: &str) -> Self {
+        Self { key: key.into(), end: String::new() }
+    }
+
+    /// All keys that go on from a `folder` with a slash.
+    pub fn under(folder: &str) -> Self {
+        Self { key: format!("{folder}/"), end: format!("{folder}0") }
+    }
 }
 
 #[derive(Message)]
@@ -53,6 +67,8 @@ pub struct Entries {
 
 #[derive(Message)]
 pub struct Entry {
+    #[prost(bytes = "vec", tag = 1)]
+    pub key: Vec<u8>,
     #[prost(int64, tag = 3)]
     pub mod_revision: i64,
     #[prost(bytes = "vec", tag = 5)]

@@ -14,7 +14,10 @@ use grpc::{Answer, Connection};
 use site::Site;
 use warpsim_recovery::{Proposal, RunState, timeouts};
 
+use crate::authority::shared_ids::last_commits;
+use crate::storage::shared_store::run_key;
 use crate::{ETCD_REFUSAL, Error, Settings, build_hash};
+use warpsim_model::Time;
 
 /// What etcd and TLS say of credentials that they won't take, and what is then to be checked.
 const REFUSALS: [(&str, &str); 8] = [
@@ -28,13 +31,17 @@ const REFUSALS: [(&str, &str); 8] = [
     ("alert: UnknownCA", "ETCDCTL_CERT and ETCDCTL_KEY"),
 ];
 
-/// A proposal takes so many at most: to log in, to read and to write.
-const CALLS: u32 = 3;
+/// A proposal takes so many at most: to log in, to read, to write, and to read the other names.
+const CALLS: u32 = 4;
 /// A member that takes longer than this to let a host in and answer it is not merely slow.
 const SLOWEST: Duration = Duration::from_secs(10);
 
 pub(crate) struct Etcd {
     key: String,
+    /// The scenario's keys are all under this.
+    folder: String,
+    /// Whether a `--run-name` makes it another run than the one that its disks remember.
+    has_run_name: bool,
     site: Site,
     /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
     connection: Mutex<Option<Connection>>,
@@ -53,6 +60,8 @@ impl Etcd {
         Ok(Self {
             // Another build may have another model, whose commits are not this one's.
             key: format!("{}/{}", settings.etcd_key, build_hash().map_err(Error::other)?),
+            folder: run_key(&settings.job, "").trim_end_matches('/').into(),
+            has_run_name: settings.has_run_name,
             site: Site::new(&settings.etcd)?,
             connection: Mutex::default(),
             turn: AtomicUsize::new(0),
@@ -83,7 +92,7 @@ impl Etcd {
     /// Returns the state that etcd holds then, or the root cause of the failure.
     pub async fn propose(&self, proposal: &Proposal, limit: Duration) -> Result<RunState, String> {
         let limit = limit + CALLS * Duration::from_millis(self.read_time.load(Relaxed));
-        let answer = tokio::time::timeout(limit, self.compare_and_swap(proposal)).await;
+        let answer = tokio::time::timeout(limit, self.answer(proposal)).await;
         if answer.is_err() {
             self.time_a_read();
         }
@@ -102,7 +111,7 @@ impl Etcd {
         let (http, url, login) = (self.site.http(), self.url().to_owned(), self.site.login.clone());
         let (key, read_time, began) = (self.key.clone(), self.read_time.clone(), Instant::now());
         tokio::spawn(tokio::time::timeout(SLOWEST, async move {
-            Connection::open(http, &url, login).await?.call(Range { key }).await?;
+            Connection::open(http, &url, login).await?.call(Range::one(&key)).await?;
             read_time.store(began.elapsed().min(SLOWEST).as_millis() as u64, Relaxed);
             Answer::Ok(())
         }));
@@ -112,9 +121,33 @@ impl Etcd {
         &self.site.urls[self.turn.load(Relaxed) % self.site.urls.len()]
     }
 
+    /// A start also reads the run's other names.
+    async fn answer(&self, proposal: &Proposal) -> Answer<RunState> {
+        let mut proposal = proposal.clone();
+        if let Proposal::Commit(.., former_ids) = &mut proposal {
+            former_ids.retain(|_| !self.has_run_name);
+        }
+        let mut state = self.compare_and_swap(&proposal).await?;
+        if matches!(proposal, Proposal::Read | Proposal::StartEpoch(..)) && state.number > 0 {
+            state.under_other_names = self.last_commit_elsewhere(&state).await?;
+        }
+        Ok(state)
+    }
+
+    async fn last_commit_elsewhere(&self, own: &RunState) -> Answer<Time> {
+        let build = &self.key.as_bytes()[self.key.rfind('/').unwrap_or(0)..];
+        let entries = self.connect().await?.call(Range::under(&self.folder)).await?.entries;
+        let others =
+            entries.iter().filter(|entry| entry.key.ends_with(build) && entry.key != self.key.as_bytes());
+        let ids = |state: &RunState| state.former_ids.iter().copied().chain([state.run]).collect();
+        let states = others.filter_map(|entry| serde_json::from_slice::<RunState>(&entry.value).ok());
+        let names = states.map(|state| (ids(&state), state.commit.map_or(Time::ZERO, |it| it.time())));
+        Ok(last_commits(&Vec::from_iter(names.chain([(ids(own), Time::ZERO)])))[&own.run])
+    }
+
     async fn compare_and_swap(&self, proposal: &Proposal) -> Answer<RunState> {
         let (etcd, key, began) = (self.connect().await?, &self.key, Instant::now());
-        let (current, revision) = match etcd.call(Range { key: key.clone() }).await?.entries.pop() {
+        let (current, revision) = match etcd.call(Range::one(key)).await?.entries.pop() {
             Some(entry) => {
                 let state = serde_json::from_slice(&entry.value);
                 (

@@ -1,0 +1,55 @@
+//! The note that a run leaves on a machine when it goes on elsewhere. A launcher whose disk is old finds the later machines by it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use warpsim_cluster::{Folder, write_privately};
+use warpsim_model::Time;
+use warpsim_store::own;
+use warpsim_transport::HostName;
+
+/// Beside a host's checkpoints.
+const FILE: &str = "moved.json";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ForwardingNote {
+    /// The last commit before the move. A launcher that has recorded a later one knows where the run went.
+    pub after: Time,
+    pub machines: BTreeSet<String>,
+}
+
+impl ForwardingNote {
+    /// What the notes in a run's folder tell a launcher whose last commit is at `floor`. `name` is that of the run's checkpoints.
+    pub fn read(out: &Path, name: &str, floor: Time) -> Self {
+        let read = |place: PathBuf| serde_json::from_slice::<Self>(&own::read(&place.join(FILE)).ok()?).ok();
+        let mut all = places(out, name)
+            .filter_map(read)
+            .filter(|it| floor <= it.after)
+            .fold(Self::default(), Self::and);
+        // They become words of a command.
+        all.machines.retain(|machine| HostName::try_from(machine.clone()).is_ok());
+        all
+    }
+
+    /// Syncs it to the folder of each host, with any earlier note that the same launchers would heed.
+    pub fn leave(self, out: &Path, name: &str) -> io::Result<()> {
+        if self.machines.is_empty() {
+            return Ok(());
+        }
+        let text = serde_json::to_vec(&Self::read(out, name, self.after).and(self))?;
+        places(out, name).try_for_each(|place| write_privately(&place, FILE, &text))
+    }
+
+    fn and(mut self, other: Self) -> Self {
+        self.machines.extend(other.machines);
+        Self { after: self.after.max(other.after), ..self }
+    }
+}
+
+/// Where the hosts that have worked on this disk keep the run's checkpoints.
+pub(super) fn places(out: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
+    let folders = Folder::all(out).into_iter().flatten();
+    folders.map(move |(_, folder)| folder.join(name)).filter(|place| place.exists())
+}
