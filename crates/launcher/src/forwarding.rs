@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, write_privately};
+use warpsim_cluster::{Edits, Folder, write_privately};
 use warpsim_model::Time;
+use warpsim_recovery::RosterVersion;
 use warpsim_store::own;
-use warpsim_transport::HostName;
+use warpsim_transport::{HostName, Hosts};
+
+use super::machine_list;
 
 /// Beside a host's checkpoints.
 const FILE: &str = "moved.json";
@@ -45,6 +49,23 @@ impl ForwardingNote {
     fn and(mut self, other: Self) -> Self {
         self.machines.extend(other.machines);
         Self { after: self.after.max(other.after), ..self }
+    }
+}
+
+/// The machines of the latest hosts file that a host has heard of, from its launcher or its peers. It leaves for those.
+#[derive(Clone, Default)]
+pub(super) struct LatestRoster(Arc<Mutex<(RosterVersion, BTreeSet<String>)>>);
+
+impl LatestRoster {
+    pub fn note(&self, hosts: &Hosts, edits: &Edits) {
+        let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if edits.version >= latest.0 {
+            *latest = (edits.version, machine_list::listed(hosts, edits).into_keys().collect());
+        }
+    }
+
+    pub fn machines(&self) -> BTreeSet<String> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).1.clone()
     }
 }
 

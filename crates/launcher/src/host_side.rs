@@ -22,10 +22,9 @@ use warpsim_transport::Secret;
 
 use super::checkpoint_transfer;
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
-use super::forwarding::ForwardingNote;
+use super::forwarding::{ForwardingNote, LatestRoster};
 use super::grace_period::GracePeriod;
 use super::holdings::Transfer;
-use super::machine_list;
 use super::protocol::{self, HostConfig, HostMessage, Update};
 use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;
@@ -162,7 +161,8 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let (host_count, first_listed) = (hosts.0.len() as u32, machine_list::listed(&hosts, &edits));
+    let (host_count, listed) = (hosts.0.len() as u32, LatestRoster::default());
+    listed.note(&hosts, &edits);
     let disk = || Stores::of_host(&folder, &settings.job);
     let mut unread = io::Cursor::default();
     if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
@@ -189,6 +189,7 @@ fn serve(
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler = RequestHandler {
             starts: Arc::default(),
+            listed: listed.clone(),
             on_commit: on_commit.clone(),
             only_sends_files: only_sends_files.clone(),
             first_start: login.start,
@@ -208,10 +209,10 @@ fn serve(
         }
         thread::spawn(move || handler.follow(login, unread.chain(io::stdin().lock()), is_local));
     };
-    let (mut place_in_epoch, mut listed) = (None, first_listed);
+    let mut place_in_epoch = None;
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
         if let Some(StatusEvent { status: Status::Roster(hosts, edits), .. }) = &status {
-            listed = machine_list::listed(hosts, edits);
+            listed.note(hosts, edits);
         }
         if let Some(StatusEvent {
             status: Status::Announcement(Announcement::Started { roster, .. }), ..
@@ -249,7 +250,7 @@ fn serve(
     let ending = ending?;
     if matches!(ending, Ending::Left(_)) && !is_local {
         let after = last_recorded(folder.path(), &name)?;
-        ForwardingNote { after, machines: listed.into_keys().collect() }
+        ForwardingNote { after, machines: listed.machines() }
             .leave(&out, &name)
             .while_("noting where the run has gone")?;
     }
@@ -331,6 +332,7 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 #[derive(Clone)]
 struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
+    listed: LatestRoster,
     /// It is called whenever a launcher says that it has announced a commit.
     on_commit: Option<Arc<dyn Fn() + Send + Sync>>,
     /// Whether the host has stopped, and is sending its last files.
@@ -369,7 +371,10 @@ impl RequestHandler {
                     self.stop_handle.note_launcher(last_commit.filter(|_| login.start == self.first_start))
                 }
                 _ if starts.is_succeeded(login, now) => {}
-                (_, Some(Update::Roster(hosts, edits))) => self.stop_handle.change_hosts(&hosts, &edits),
+                (_, Some(Update::Roster(hosts, edits))) => {
+                    self.listed.note(&hosts, &edits);
+                    self.stop_handle.change_hosts(&hosts, &edits)
+                }
                 (_, Some(Update::StopAt(checkpoint))) => {
                     _ = self.stopped_at.set(checkpoint);
                     self.stop(&mut starts);

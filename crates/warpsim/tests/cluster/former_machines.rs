@@ -249,6 +249,8 @@ fn an_old_launcher_follows_the_run_from_the_machines_that_it_knows_to_the_later_
         cut_power_of_launch(&mut site);
         shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
         list(&site, 0..4);
+        // The first machines remember the edit, and would wait for the folder that made it.
+        site.flags = if is_edited { "--take-over" } else { "" }.into();
         assert_no_line_goes_back(&mut site, launch_on_own_disks);
         assert!(!site.has_recomputed());
         site.finish();

@@ -454,7 +454,8 @@ fn keeps_the_commits_of_its_other_name(has_store: bool) {
         shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
         let statuses = [first, second, status_of(former, "--until 20us"), status_of(former, "--until 40us")];
         etcd.stop();
-        assert_eq!(statuses, [0, 0, 2, 0].map(Some));
+        // Without a store it computes the last commit again, as under one name.
+        assert_eq!(statuses, [0, 0, if has_store { 2 } else { 0 }, 0].map(Some));
         assert!(site.lines_by(0).iter().filter_map(|line| line["time_ps"].as_u64()).is_sorted());
     }
 }
