@@ -95,6 +95,9 @@ fn machines_take_about_their_measured_times() {
         let run = collective(&study, operation, size, "").run();
         assert_near(micros(&run), measured, 0.2);
         assert_eq!(choice(&run), chosen);
+        if operation == "allreduce" {
+            assert_near(run.real("completion_time_ps") / 1e6, micros(&run), 0.05);
+        }
     }
 }
 

@@ -36,7 +36,7 @@ impl Estimate {
         self.compute(times * f64::from(collective.ranks) * costs.reducing(collective.vector).0 as f64);
         if let Some(gpu) = library::costs(entry) {
             let hops = gpu.hop(collective).0 as f64 * f64::from(collective.steps() / collective.rings());
-            self.compute(times * f64::from(collective.ranks) * (gpu.launch.0 as f64 + hops));
+            self.compute(times * f64::from(collective.ranks) * (gpu.lead(collective).0 as f64 + hops));
         }
         let fan_out =
             if collective.algorithm == Algorithm::Direct { collective.ranks - 1 } else { collective.rings() };

@@ -248,8 +248,10 @@ impl<P: Program> Turn<'_, P> {
                     false
                 }
                 Task::Collective { collective, .. } => {
-                    let launch =
-                        self.library.filter(|_| collective.ranks > 1).map_or(Time::ZERO, |it| it.launch);
+                    let launch = self
+                        .library
+                        .filter(|_| collective.ranks > 1)
+                        .map_or(Time::ZERO, |it| it.lead(&collective));
                     self.is_done_at_once(collective.preparation(self.costs).saturating_add(launch), running)
                 }
                 Task::Send { to, size, tag } => {
@@ -387,10 +389,12 @@ impl<P: Program> Turn<'_, P> {
             work = self.rank.reducing_until - self.host.now();
         }
         work = work.max(running.sent_at.max(self.host.now()) - self.host.now());
-        if let (Some(library), Task::Collective { collective, .. }) = (self.library, &running.task) {
+        running.step += 1;
+        if let (Some(library), Task::Collective { collective, .. }) = (self.library, &running.task)
+            && running.step().is_some()
+        {
             work = work.saturating_add(library.hop(collective));
         }
-        running.step += 1;
         self.is_done_at_once(work, *running)
     }
 

@@ -1,8 +1,10 @@
 //! A library for GPUs, such as NCCL: how it chooses, and what it adds to the time of its messages.
 //!
 //! It estimates each pair of an algorithm and a protocol as a latency plus a transfer, and takes the quickest. The winner's
-//! messages are then simulated. A step ends a *hop* after its messages have come, and no sooner than a hop after the
-//! protocol's rate has let the rank send its own. All times here are picoseconds, and rates are bytes in one.
+//! messages are then simulated. A step begins with a *hop*. It ends when its messages have come, and the protocol's rate has
+//! let the rank send its own.
+//!
+//! All times here are picoseconds, and rates are bytes in one.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Portable, Time};
@@ -60,7 +62,7 @@ impl Protocol {
 
 #[derive(Clone, Copy)]
 pub struct Gpu {
-    pub launch: Time,
+    launch: Time,
     hop: f64,
     nic_hop: f64,
     post: f64,
@@ -69,6 +71,8 @@ pub struct Gpu {
     switch: Option<f64>,
     nic: f64,
     forwards: bool,
+    /// What the port itself carries.
+    wire: f64,
 }
 
 /// What a rank has sent in one step.
@@ -107,6 +111,7 @@ impl Gpu {
                 .filter(|it| it.reduces)
                 .map(|it| rate(it.bandwidth, library.reduction_share.or(library.share))),
             nic: rate(entry.given_bandwidth(), library.nic_share),
+            wire: switch.map_or(f64::INFINITY, |it| rate(it.bandwidth, None)),
             forwards: switch.is_some_and(|it| it.always_forwards),
         }
     }
@@ -206,7 +211,16 @@ impl Gpu {
         f64::from((collective.steps() / collective.rings()).max(1))
     }
 
-    /// How long a rank takes over a step once its messages have come.
+    /// How long after a collective's start its first messages leave. The one step of `nvls` waits out here what it takes
+    /// beyond its port's time, so that its messages arrive as it ends.
+    pub fn lead(&self, collective: &Collective) -> Time {
+        let wait = self.pipeline(collective).filter(|_| collective.algorithm == Nvls).map_or(0.0, |it| {
+            it.transfer - collective.vector.0 as f64 * (1.0 + 1.0 / f64::from(collective.ranks)) / self.wire
+        });
+        self.launch.saturating_add(self.hop(collective)).saturating_add(Time(wait as u64))
+    }
+
+    /// How long a rank takes to begin a step.
     pub fn hop(&self, collective: &Collective) -> Time {
         let leaves_server = collective.spread.servers > 1;
         let [hop, nic_hop, ..] = self.under(collective);
@@ -225,7 +239,8 @@ impl Gpu {
     /// How long a rank takes at least to send what it has in a step.
     pub fn sending(&self, collective: &Collective, sent: &Sent) -> Time {
         if let Some(estimate) = self.pipeline(collective) {
-            return Time((estimate.transfer / Self::steps(collective)) as u64);
+            let left = if collective.algorithm == Nvls { 0.0 } else { estimate.transfer };
+            return Time((left / Self::steps(collective)) as u64);
         }
         let ([.., port, nic], per_server) = (self.under(collective), f64::from(collective.spread.per_server));
         let is_posted = (collective.operation, collective.protocol) == (Alltoall, Some(Protocol::Simple));
