@@ -219,6 +219,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
         Observation::Lost { .. }
         | Observation::FlitSent(_)

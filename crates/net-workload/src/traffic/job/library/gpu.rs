@@ -6,15 +6,13 @@
 //!
 //! All times here are picoseconds, and rates are bytes in one.
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Bytes, Portable, Time};
+use warpsim_model::{Bandwidth, Bytes, Time};
 
-use crate::machine::Machine;
-use crate::scenario::server_keys::Library;
+use crate::scenario::server_keys::{Library, Machine};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::collective::Algorithm::{self, *};
 use crate::traffic::job::collective::Operation::*;
-use crate::traffic::job::collective::{Collective, Spread};
+use crate::traffic::job::collective::{Collective, Protocol, Spread};
 
 /// The share of a ring's rate that trees reach.
 const TREE_SHARE: f64 = 0.708;
@@ -25,18 +23,6 @@ const SWITCH_HOPS: f64 = 17.0;
 const ALLTOALL_HOPS: f64 = 8.0;
 /// The scale-up switch reduces only for so many ranks in a server, or more.
 const FEWEST_IN_SWITCH: u32 = 5;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-#[serde(rename_all = "kebab-case")]
-pub enum Protocol {
-    /// The full rate, and the slowest hops.
-    Simple,
-    Ll128,
-    /// The quickest hops, but half of its bytes are flags.
-    Ll,
-    /// An all-to-all whose messages the GPUs post themselves, as kernels for experts do.
-    Device,
-}
 
 /// What a protocol trades.
 struct Terms {
