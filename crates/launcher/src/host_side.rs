@@ -12,7 +12,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
     Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    saved_name, say_if_slow,
+    last_recorded, saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
@@ -22,6 +22,7 @@ use warpsim_transport::Secret;
 
 use super::checkpoint_transfer;
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
+use super::forwarding::{ForwardingNote, LatestRoster};
 use super::grace_period::GracePeriod;
 use super::holdings::Transfer;
 use super::protocol::{self, HostConfig, HostMessage, Update};
@@ -137,6 +138,17 @@ fn serve(
     let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
+    let name = saved_name(&settings.job);
+    if !is_local && !config.launch.has_committed && settings.store.is_none() {
+        let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).machines;
+        unasked.retain(|it| {
+            !config.former_machines.contains(it) && hosts.0.iter().all(|host| host.name.as_str() != it)
+        });
+        if !unasked.is_empty() {
+            launchers.broadcast(&HostMessage::Moved(unasked));
+            return Err(Error::Other("the run has gone on on other machines".into()));
+        }
+    }
     let simulation = scenario::rebuild(&settings.job, models)?;
     if !is_local {
         let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| display::warn(&text));
@@ -149,11 +161,12 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let host_count = hosts.0.len() as u32;
+    let (host_count, listed) = (hosts.0.len() as u32, LatestRoster::default());
+    listed.note(&hosts, &edits);
     let disk = || Stores::of_host(&folder, &settings.job);
     let mut unread = io::Cursor::default();
     if let Some((gathered, disk)) = config.gathered.as_ref().and_then(|it| Some((it, disk().ok()?))) {
-        let place = folder.path().join(saved_name(&settings.job));
+        let place = folder.path().join(&name);
         let given = checkpoint_transfer::given_files(&place, gathered.0.commit.checkpoint);
         // Were it to go on, it would compute from zero, and the next launcher would only attach to it.
         let lines = checkpoint_transfer::fetch(gathered, (me, hosts.0.len()), (&disk, given), launchers);
@@ -176,6 +189,7 @@ fn serve(
         let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
         let handler = RequestHandler {
             starts: Arc::default(),
+            listed: listed.clone(),
             on_commit: on_commit.clone(),
             only_sends_files: only_sends_files.clone(),
             first_start: login.start,
@@ -197,6 +211,9 @@ fn serve(
     };
     let mut place_in_epoch = None;
     let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
+        if let Some(StatusEvent { status: Status::Roster(hosts, edits), .. }) = &status {
+            listed.note(hosts, edits);
+        }
         if let Some(StatusEvent {
             status: Status::Announcement(Announcement::Started { roster, .. }), ..
         }) = &status
@@ -231,6 +248,12 @@ fn serve(
         return ending;
     }
     let ending = ending?;
+    if matches!(ending, Ending::Left(_)) && !is_local {
+        let after = last_recorded(folder.path(), &name)?;
+        ForwardingNote { after, machines: listed.machines() }
+            .leave(&out, &name)
+            .while_("noting where the run has gone")?;
+    }
     if let Ending::Reached(commit) = &ending {
         let send = |contribution| {
             launchers.broadcast(&HostMessage::Partial(contribution));
@@ -309,6 +332,7 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 #[derive(Clone)]
 struct RequestHandler {
     starts: Arc<Mutex<Starts>>,
+    listed: LatestRoster,
     /// It is called whenever a launcher says that it has announced a commit.
     on_commit: Option<Arc<dyn Fn() + Send + Sync>>,
     /// Whether the host has stopped, and is sending its last files.
@@ -347,7 +371,10 @@ impl RequestHandler {
                     self.stop_handle.note_launcher(last_commit.filter(|_| login.start == self.first_start))
                 }
                 _ if starts.is_succeeded(login, now) => {}
-                (_, Some(Update::Roster(hosts, edits))) => self.stop_handle.change_hosts(&hosts, &edits),
+                (_, Some(Update::Roster(hosts, edits))) => {
+                    self.listed.note(&hosts, &edits);
+                    self.stop_handle.change_hosts(&hosts, &edits)
+                }
                 (_, Some(Update::StopAt(checkpoint))) => {
                     _ = self.stopped_at.set(checkpoint);
                     self.stop(&mut starts);

@@ -56,7 +56,7 @@ use crate::{Network, Scenario, congestion, ethernet, routing, topology, traffic,
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 32;
+    const VERSION: u32 = 33;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -229,7 +229,8 @@ impl FromScenario for Network {
             network.booking_horizon =
                 network.forest.begins(|entry| network.traffic_scopes[entry.index()].start);
         }
-        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names);
+        let changes = network.link_changes();
+        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names, &changes);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {

@@ -106,6 +106,10 @@ impl Study {
         Self::whole(BASE).with(topology)
     }
 
+    pub fn text(&self) -> &str {
+        &self.file
+    }
+
     pub fn whole(scenario: &str) -> Self {
         Self {
             scenario: scenario.parse().unwrap(),
@@ -271,6 +275,11 @@ impl Outcome {
 
     pub fn count(&self, path: &str) -> u64 {
         self.real(path) as u64
+    }
+
+    /// Whether it says that its waits grew, or may have.
+    pub fn warns_of_growth(&self) -> bool {
+        self.warns_of("saturated") || self.warns_of("not_steady")
     }
 
     pub fn warns_of(&self, code: &str) -> bool {

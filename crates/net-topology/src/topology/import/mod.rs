@@ -12,6 +12,7 @@ mod graphml;
 mod htsim;
 mod ibnetdiscover;
 mod ns3;
+mod options;
 mod rating;
 mod wiring;
 
@@ -20,6 +21,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Time};
 
 use self::builder::Builder;
+pub use self::options::{BothWays, Options};
 pub use self::rating::Rating;
 pub use self::wiring::Wiring;
 use super::blueprint::KEYS;
@@ -64,22 +66,17 @@ impl Format {
         matches!(self, Self::Csv | Self::Dot | Self::Graphml)
     }
 
-    pub fn read(
-        self,
-        path: &str,
-        text: &str,
-        cycle: Time,
-        endpoint_prefix: Option<&str>,
-    ) -> Result<Wiring, Invalid> {
+    pub fn read(self, path: &str, text: &str, cycle: Time, options: Options) -> Result<Wiring, Invalid> {
         let builder: Builder = match self {
-            Self::Csv => edge_list::parse(text, endpoint_prefix),
+            Self::Csv => edge_list::parse(text, options),
             Self::Anynet => anynet::parse(text, cycle),
             Self::Ibnetdiscover => ibnetdiscover::parse(text),
             Self::Ns3 => ns3::parse(text),
-            Self::Graphml => graphml::parse(text, endpoint_prefix),
+            Self::Graphml => graphml::parse(text, options),
             Self::Htsim => htsim::parse(text),
-            Self::Dot => dot::parse(text, endpoint_prefix),
+            Self::Dot => dot::parse(text, options),
         }
+        .and_then(|mut builder| builder.mirrored.take().map_or(Ok(builder), Err))
         .map_err(|flaw| flaw.blame(KEYS, "file", path))?;
         builder
             .finish()
