@@ -22,7 +22,7 @@ What is lost: a default can be far from the best. With ranks dealt round four en
 | **A step takes a hop, and then the longer of its messages and its own capped sending** | It needs one time for each ring. On an idle fabric it gives the fitted formula, and a slow one still shows. |
 
 The figures come from an analytic model of the same costs, which has a median error of 8% and a 90th percentile of 32%. Its hops include the wires, so 0.13 to 0.2 µs was taken from those in a server and 0.6 µs from those between servers,
-and the protocols' factors were raised to match. Simulated, that gave 7.5% and 34% with a median bias under 1%, so nothing was fitted again.
+and the protocols' factors were raised to match. Simulated, that gave 7.5% and 32% with a median bias under 1%, so nothing was fitted again.
 The model's 9.25 µs for posting a message comes from Slingshot's rows alone. The machines assume 2 µs, which no row tests.
 
 At first the hop came after a step's messages, and NVLS paid its cap afterwards too. The time was the same, but the last message of 1 GiB arrived after 2.7 ms of 4.1, and `completion_time_ps` said so.
