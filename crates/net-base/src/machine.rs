@@ -1,23 +1,8 @@
 //! Real GPU servers, as defaults for `[servers]` and `[host]`. `docs/hardware.md` says which figures were fitted, and to what.
 
-use schemars::JsonSchema;
-use serde::Deserialize;
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use crate::scenario::server_keys::{HostCosts, Library, LibraryChoice, ScaleUpKeys, ServerKeys};
-
-#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Machine {
-    /// Eight A100s of 80 GB, with ports of 300 GB/s.
-    DgxA100,
-    /// Eight H100s of 80 GB, with ports of 450 GB/s.
-    DgxH100,
-    /// Eight B200s of 180 GB, with ports of 900 GB/s.
-    DgxB200,
-    /// A rack of 72 GB200s of 186 GB, with ports of 900 GB/s.
-    Gb200Nvl72,
-}
+use crate::scenario::server_keys::{HostCosts, Library, LibraryChoice, Machine, ScaleUpKeys, ServerKeys};
 
 /// From a machine's data sheet. Sizes are in GB, rates in GB/s, and the peak is that of dense 16-bit products.
 struct Sheet {

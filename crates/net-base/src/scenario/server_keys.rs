@@ -5,7 +5,6 @@ use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use super::text_or_table::text_or_table;
-use crate::machine::Machine;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -25,6 +24,19 @@ pub struct ServerKeys {
     pub scale_up: Option<ScaleUpKeys>,
 }
 
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Machine {
+    /// Eight A100s of 80 GB, with ports of 300 GB/s.
+    DgxA100,
+    /// Eight H100s of 80 GB, with ports of 450 GB/s.
+    DgxH100,
+    /// Eight B200s of 180 GB, with ports of 900 GB/s.
+    DgxB200,
+    /// A rack of 72 GB200s of 186 GB, with ports of 900 GB/s.
+    Gb200Nvl72,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(untagged, expecting = "expected true, false or a count")]
 pub enum Rails {
@@ -42,7 +54,7 @@ pub struct ScaleUpKeys {
     /// Whether the switch can add up and copy data, for `nvls` and `nvls-tree`. Default: the machine's, or `false`.
     pub reduction: Option<bool>,
     /// Whether a message for another server first goes to the endpoint that has its destination's place. If not, only one
-    /// does that the fabric has no path for. Default: `true`.
+    /// does that the fabric has no path for. Default: it does.
     pub forwarding: Option<bool>,
 }
 

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use warpsim_model::{Bytes, Portable};
 
-use super::collective::{Among, Collective, Operation};
 use super::phase::{Exchange, Phase};
 use crate::ids::EndpointId;
 
@@ -60,33 +59,32 @@ impl Axes {
         self.count() as u32 * if self.wraps { 2 } else { 1 }
     }
 
-    /// Those of its lane, which has this much of the `vector`.
-    pub fn phases(&self, operation: Operation, mut vector: Bytes) -> SmallVec<[(Among, Phase); 4]> {
+    /// Whether the group fills a box, and a vector is large enough to be split among its lanes.
+    pub fn pay_for(&self, vector: Bytes) -> bool {
+        let longest = self.lengths.into_iter().max().unwrap_or(0);
+        longest > 0 && vector >= SMALLEST_BLOCK * (u64::from(self.lanes()) * u64::from(longest))
+    }
+
+    /// Those of an allreduce in its lane, which has this much of the `vector`. Each comes with how far apart its ranks are.
+    pub fn phases(&self, mut vector: Bytes) -> impl Iterator<Item = (u32, Phase)> + use<> {
         let (count, lane) = (self.count(), usize::from(self.lane));
         let exchange = match self.is_meshed {
             true => Exchange::Direct,
             false if lane < count => Exchange::Ring,
             false => Exchange::RingBackwards,
         };
-        let reducing: SmallVec<[_; MOST_AXES]> = (0..count)
+        let reducing: SmallVec<[(u32, Phase); MOST_AXES]> = (0..count)
             .map(|nth| {
                 let axis = (lane + nth) % count;
                 let stride = self.lengths[..axis].iter().map(|&length| u32::from(length)).product();
                 let phase = Phase { exchange, ranks: self.lengths[axis].into(), vector, reduces: true };
                 vector = Bytes(vector.0.div_ceil(phase.ranks.into()));
-                (Among::Axis { stride }, phase)
+                (stride, phase)
             })
             .collect();
-        let gathering = reducing.iter().rev().map(|&(axis, phase)| (axis, Phase { reduces: false, ..phase }));
-        let reducing = reducing.iter().copied().filter(|_| operation != Operation::Allgather);
-        reducing.chain(gathering.filter(|_| operation != Operation::ReduceScatter)).collect()
+        let gathering = reducing.clone().into_iter().rev();
+        reducing
+            .into_iter()
+            .chain(gathering.map(|(stride, phase)| (stride, Phase { reduces: false, ..phase })))
     }
-}
-
-/// Whether a collective can go by axes, and is large enough for that.
-pub fn pay_for(&Collective { operation, vector, spread, .. }: &Collective) -> bool {
-    let (lanes, longest) = (spread.axes.lanes(), spread.axes.lengths.into_iter().max().unwrap_or(0));
-    matches!(operation, Operation::Allreduce | Operation::Allgather | Operation::ReduceScatter)
-        && lanes > 0
-        && vector >= SMALLEST_BLOCK * (u64::from(lanes) * u64::from(longest))
 }

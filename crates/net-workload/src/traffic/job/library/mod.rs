@@ -7,7 +7,6 @@ pub mod gpu;
 mod mpi;
 
 use self::gpu::Gpu;
-use super::axes;
 use super::collective::{Algorithm, Collective};
 use crate::scenario::server_keys::LibraryKind;
 use crate::traffic::blueprint::Blueprint;
@@ -26,6 +25,7 @@ pub fn costs(entry: &Blueprint) -> Option<Gpu> {
 
 /// The collective by the `named` algorithm or else the library's, and with the library's protocol.
 pub fn choose(collective: Collective, named: Option<Algorithm>, entry: &Blueprint) -> Collective {
+    let has_axes = collective.operation.algorithms().contains(&Algorithm::Axes);
     let algorithm = match kind(entry) {
         LibraryKind::Gpu => {
             return match costs(entry) {
@@ -33,7 +33,7 @@ pub fn choose(collective: Collective, named: Option<Algorithm>, entry: &Blueprin
                 None => Collective { protocol: None, ..Gpu::typical(entry).choose(collective, named) },
             };
         }
-        LibraryKind::Axes if axes::pay_for(&collective) => Algorithm::Axes,
+        LibraryKind::Axes if has_axes && collective.spread.axes.pay_for(collective.vector) => Algorithm::Axes,
         LibraryKind::Axes | LibraryKind::Mpi => mpi::algorithm(&collective),
     };
     Collective { algorithm: named.unwrap_or(algorithm), ..collective }
