@@ -71,7 +71,7 @@ pub fn goal(dice: &mut Dice, members: &[u64], scenario: &mut Scenario) -> (Value
         ranks.iter().enumerate().map(|(at, rank)| format!("rank {at} {{\n{}\n}}", rank.lines.join("\n")));
     let keys = json!({
         "kind": "trace",
-        "format": (messages % 2 == 0).then_some("goal"),
+        "format": messages.is_multiple_of(2).then_some("goal"),
         "file": scenario.add_file("goal", [format!("num_ranks {count}")].into_iter().chain(blocks).collect()),
         "time_unit": dice.maybe(0.3, |dice| dice.pick(&["ps", "2.5ns"])),
         "nics": nics,
