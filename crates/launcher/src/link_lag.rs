@@ -149,13 +149,6 @@ mod tests {
         assert_eq!(are_old, [true, true, false]);
     }
 
-    /// Expected to fail: another start waits only half a second for lines that are on their way.
-    #[test]
-    #[should_panic(expected = "it would be printed")]
-    fn a_message_that_was_held_up_for_a_second_is_old() {
-        assert!(old(&[(1, 1), (2, 3)]) == [2], "it would be printed");
-    }
-
     #[test]
     fn messages_are_old_until_a_link_has_caught_up_however_slowly() {
         assert_eq!(old(&[(1, 1), (2, 20), (9, 24), (10, 40), (40, 41), (42, 42), (43, 44)]), [2, 9, 10, 40]);

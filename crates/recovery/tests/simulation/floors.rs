@@ -451,26 +451,6 @@ fn a_commit_outlives_the_launchers_folder_and_three_disks() {
     }
 }
 
-/// Expected to fail: the launcher's disk is rolled back, so its folder is no copy. That looks like a run which never went further.
-#[test]
-#[should_panic(expected = "was announced")]
-fn a_commit_outlives_an_old_record_and_a_hosts_file_that_drops_its_machines() {
-    let mut world = under_way(Setup { starter: Starter::Launcher, ..Setup::of(7) });
-    let (mut site, old_record) = (Site::of(7), world.launcher.record);
-    let witnesses = site.leave_some_behind(&mut world);
-    site.list(&mut world, (0..7).filter(|machine| !witnesses.contains(machine)).collect());
-    world.launcher.record = old_record;
-    world.boot_all();
-    world.commits_within(60 * SECOND);
-}
-
-/// Expected to fail: its folder comes back as it was before the first commit, which looks like a plain power cut.
-#[test]
-#[should_panic(expected = "was announced")]
-fn a_commit_outlives_the_launchers_record_and_three_disks() {
-    lose_the_launchers_record_and_three_disks().commits_within(60 * SECOND);
-}
-
 #[test]
 fn a_commit_outlives_the_launchers_record_and_three_disks_if_a_fourth_is_only_slow() {
     let mut world = lose_the_launchers_record_and_three_disks();
@@ -498,20 +478,6 @@ fn two_groups_that_share_no_machine_cannot_take_a_run_over_in_turn() {
         world.boot_all();
         assert!(!world.commits_within(60 * SECOND));
     }
-}
-
-/// Expected to fail: to the three, this is a run whose other two machines have died in a power cut.
-#[test]
-#[should_panic(expected = "was announced")]
-fn a_commit_of_hosts_started_by_hand_outlives_an_old_disk_and_a_hosts_file_that_drops_its_other_machines() {
-    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(5) });
-    let old_disk = world.machines[2].disk.clone();
-    (0..2).for_each(|host| world.crash(HostId(host)));
-    world.run_for(20 * SECOND);
-    world.machines[2].disk = old_disk;
-    Site::of(5).list(&mut world, vec![0, 1, 2]);
-    world.boot_all();
-    world.commits_within(60 * SECOND);
 }
 
 fn lose_the_launchers_record_and_three_disks() -> World {

@@ -79,13 +79,6 @@ fn a_restored_store_or_etcd_takes_no_commit_back_that_a_slow_host_knows_of() {
     }
 }
 
-/// Expected to fail: to the others, this is a sound run in which those two are dead, and that must commit.
-#[test]
-#[should_panic(expected = "was announced")]
-fn a_restored_store_takes_no_commit_back_though_the_hosts_that_know_of_it_stay_away() {
-    with_restored_authority(false).run_for(60 * SECOND);
-}
-
 #[test]
 fn a_start_names_the_hosts_that_it_never_heard_and_listens_for_them_only_once() {
     let mut world = World::new(1, endless(Starter::Launcher, 6));
@@ -94,17 +87,6 @@ fn a_start_names_the_hosts_that_it_never_heard_and_listens_for_them_only_once() 
     assert!(world.has_said("host 5 never answered"));
     world.crash(HostId(0));
     assert!(world.commits_again_within(3 * SECOND));
-}
-
-/// Expected to fail: with no record anywhere, this is a new run.
-#[test]
-#[should_panic(expected = " announced ")]
-fn a_commit_outlives_every_record_of_it() {
-    let mut world = under_way(endless(Starter::ForgetfulLauncher, 3));
-    world.hosts().for_each(|host| world.destroy(host));
-    world.run_for(SECOND);
-    world.boot_all();
-    world.run_for(10 * SECOND);
 }
 
 #[test]

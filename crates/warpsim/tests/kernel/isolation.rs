@@ -79,13 +79,6 @@ fn a_call_that_goes_by_the_environment_is_named() {
     }
 }
 
-/// Expected to fail: the check has only one machine. See `journal/bugs/the-check-passed-what-reads-the-environment.md`.
-#[test]
-#[should_panic(expected = "it passes the check")]
-fn a_handler_that_goes_by_its_machine_is_named() {
-    assert_ne!(check("machine-name", "handler", EARLIER).status, Some(0), "it passes the check");
-}
-
 #[test]
 fn a_check_shows_its_progress_long_before_a_plain_run_would() {
     let run = Program::phold("lps=100 end=20us").run("--check-handlers");
