@@ -316,7 +316,8 @@ impl Search<'_> {
     }
 
     fn conclude(mut self, (low, high): (f64, f64), goal: Option<Value>) -> Result<(), Failure> {
-        let length = self.confirming_length(low, high);
+        // Where there is a doubt, longer runs are more than the search can afford.
+        let length = if self.doubt.is_some() { self.length } else { self.confirming_length(low, high) };
         let widest = [self.widen(low, false, length)?, self.widen(high, true, length)?];
         self.tried.sort_by(|(one, _), (other, _)| one.probe.load.total_cmp(&other.probe.load));
         let (load, curve) =

@@ -26,7 +26,7 @@ fn an_unmet_expectation_is_status_4_however_the_run_is_made_or_found() {
 }
 
 #[test]
-fn a_sweep_names_what_is_unmet_and_a_search_for_saturation_ignores_it() {
+fn a_sweep_names_what_is_unmet_and_it_does_not_fail_a_search_for_saturation() {
     let desk = expecting_500_messages();
     let sweep = "sweep design.toml --vary traffic.0.messages=60,70 --workers 2 --out sweep --json";
     let lines = desk.call(sweep).ends_with(4, "In 1 of the 2 runs").stdout;
