@@ -1,4 +1,4 @@
-//! Servers: runs of consecutive endpoints, with a switch of their own or a rail for each endpoint.
+//! Servers: runs of consecutive endpoints, with a switch of their own, or rails.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use crate::layout::islands::Islands;
 use crate::layout::numbering::Numbering;
 use crate::link::BANDWIDTHS;
 use crate::scenario::keys::Keys;
-use crate::scenario::server_keys::{ScaleUp, ServerKeys};
+use crate::scenario::server_keys::{Rails, ScaleUp, ScaleUpKeys, ServerKeys};
 use crate::topology::Topology;
 
 const KEYS: Keys = Keys("servers");
@@ -25,7 +25,8 @@ const FURTHEST_RELAY: u32 = i16::MAX as u32;
 pub struct Servers {
     /// The endpoints in each. Without `[servers]`, an endpoint is a server by itself.
     pub size: u32,
-    has_rails: bool,
+    /// How many rails their endpoints are cabled to, if any.
+    rails: Option<u32>,
     pub scale_up: Option<ScaleUp>,
     /// If their switches have to forward.
     islands: Option<Islands>,
@@ -36,29 +37,17 @@ pub struct Servers {
 impl Servers {
     /// `kind` is that of the topology.
     pub fn new(given: ServerKeys, kind: &str, topology: &dyn Topology) -> Result<Self, Invalid> {
-        let default = (!given.rails && given.scale_up.is_none()).then_some(1);
+        let rails = given.rails.filter(|&rails| rails != Rails::Flag(false));
+        let default = (rails.is_none() && given.scale_up.is_none()).then_some(1);
         let (size, endpoints) =
             (KEYS.count("endpoints", given.endpoints.or(default))?, topology.shape().endpoints);
         if !endpoints.is_multiple_of(size) {
             let problem = format!("the network's {endpoints} endpoints do not divide into servers of {size}");
             return Err(KEYS.invalid("endpoints", problem, "change it, or the topology"));
         }
-        if let Some(ScaleUp { bandwidth, latency }) = given.scale_up {
-            KEYS.within("scale_up.bandwidth", bandwidth, BANDWIDTHS)?;
-            KEYS.delay("scale_up.latency", latency)?;
-        }
-        if given.rails {
-            if !TREES.contains(&kind) {
-                let fix = format!("leave it out, or use one of {TREES:?}");
-                return Err(KEYS.invalid("rails", format!("a {kind} has no leaves to be rails"), fix));
-            }
-            let leaves = endpoints / topology.endpoints_at(RouterId(0));
-            if !leaves.is_multiple_of(size) {
-                let problem = format!("{leaves} leaves do not divide among {size} rails");
-                return Err(KEYS.invalid("rails", problem, "have a multiple of `servers.endpoints` leaves"));
-            }
-        }
-        Ok(Self { size, has_rails: given.rails, scale_up: given.scale_up, islands: None, numbering: None })
+        let scale_up = given.scale_up.map(switch).transpose()?;
+        let rails = rails.map(|rails| count_rails(rails, size, kind, topology)).transpose()?;
+        Ok(Self { size, rails, scale_up, islands: None, numbering: None })
     }
 
     /// Learns the endpoints' numbers and whether the switches have to forward, and warns if that does not join all endpoints.
@@ -70,14 +59,16 @@ impl Servers {
     ) -> Result<(), Invalid> {
         self.numbering = numbering.has_gaps().then(|| Arc::new(numbering.clone()));
         self.islands = self.scale_up.and_then(|_| Islands::new(topology, numbering));
-        let Some(islands) = &self.islands else { return Ok(()) };
         let span = |server| self.endpoint_at(server, self.size - 1).0 - self.endpoint_at(server, 0).0;
-        if (0..numbering.count() / self.size).any(|server| span(server) > FURTHEST_RELAY) {
+        let (servers, may_forward) =
+            (numbering.count() / self.size, self.islands.is_some() || self.always_forward());
+        if may_forward && servers > 1 && (0..servers).any(|server| span(server) > FURTHEST_RELAY) {
             let problem = format!(
                 "a server can't forward between endpoints whose numbers are over {FURTHEST_RELAY} apart"
             );
-            return Err(KEYS.invalid("endpoints", problem, "use smaller servers, or join the routers"));
+            return Err(KEYS.invalid("endpoints", problem, "use smaller servers"));
         }
+        let Some(islands) = &self.islands else { return Ok(()) };
         if !islands.are_all_bridged(|endpoint| self.server_of(endpoint)) {
             let problem =
                 "the routers are not all connected, and not every server has an endpoint on every part";
@@ -95,7 +86,7 @@ impl Servers {
         self.position(endpoint) / self.size
     }
 
-    /// An endpoint's place in its server, which is also its rail.
+    /// An endpoint's place in its server. Those with the same place are on the same rail.
     pub fn place_of(&self, endpoint: EndpointId) -> u32 {
         self.position(endpoint) % self.size
     }
@@ -110,20 +101,30 @@ impl Servers {
         self.switch_between(from, to).map(|_| to).or_else(|| self.relay(from, to))
     }
 
-    /// The endpoint that forwards a message for another part of the fabric: the one that has the destination's
-    /// place if it can, and otherwise the next that can.
+    fn always_forward(&self) -> bool {
+        self.scale_up.is_some_and(|switch| switch.always_forwards)
+    }
+
+    /// The endpoint that forwards a message for another server: the one that has the destination's place if that has a
+    /// path there, and otherwise the next that has.
     fn relay(&self, from: EndpointId, to: EndpointId) -> Option<EndpointId> {
-        let islands = self.islands.as_ref().filter(|islands| !islands.join(from, to))?;
+        let reaches = |mate| self.islands.as_ref().is_none_or(|islands| islands.join(mate, to));
+        if !self.always_forward() && reaches(from) {
+            return None;
+        }
         let (server, place) = (self.server_of(from), self.place_of(to));
         let mut mates = (0..self.size).map(|nth| self.endpoint_at(server, (place + nth) % self.size));
-        mates.find(|&mate| islands.join(mate, to))
+        mates.find(|&mate| reaches(mate)).filter(|&mate| mate != from)
     }
 
     /// Whether a message among these endpoints may go through a switch.
     pub fn may_use_switches(&self, group: &[EndpointId]) -> bool {
         let servers = HashSet::from_iter(group.iter().map(|&endpoint| self.server_of(endpoint)));
         let is_parted = |islands: &Islands| group.iter().any(|&other| !islands.join(group[0], other));
-        servers.len() < group.len() || self.islands.as_ref().is_some_and(is_parted)
+        let is_off_rail = |&other: &EndpointId| self.place_of(other) != self.place_of(group[0]);
+        servers.len() < group.len()
+            || self.always_forward() && group.iter().any(is_off_rail)
+            || self.islands.as_ref().is_some_and(is_parted)
     }
 
     /// The switch that carries messages between two endpoints, unless they cross the fabric.
@@ -132,16 +133,59 @@ impl Servers {
     }
 
     /// The endpoints of router 0, then of router 1 and so on, unless they are simply numbered in that order. With
-    /// rails, each run of as many leaves as a server has endpoints serves as many servers as a leaf has ports.
+    /// rails, consecutive endpoints are dealt out over a run of as many [segments](segment) as there are rails, until those are full.
     pub fn cabling(&self, topology: &dyn Topology) -> Option<Vec<EndpointId>> {
-        if !self.has_rails {
-            return topology.endpoint_numbers().map(Vec::from);
-        }
-        let (rails, per_leaf) = (self.size, topology.endpoints_at(RouterId(0)));
+        let Some(rails) = self.rails else { return topology.endpoint_numbers().map(Vec::from) };
+        let ports = segment(topology);
         let at = |position: u32| {
-            let (leaf, port) = (position / per_leaf, position % per_leaf);
-            EndpointId((leaf / rails * per_leaf + port) * rails + leaf % rails)
+            let (segment, port) = (position / ports, position % ports);
+            EndpointId((segment / rails * ports + port) * rails + segment % rails)
         };
         Some((0..topology.shape().endpoints).map(at).collect())
     }
+}
+
+fn switch(given: ScaleUpKeys) -> Result<ScaleUp, Invalid> {
+    Ok(ScaleUp {
+        bandwidth: KEYS.within("scale_up.bandwidth", given.bandwidth, BANDWIDTHS)?,
+        latency: KEYS.delay("scale_up.latency", given.latency)?,
+        reduces: given.reduction.unwrap_or(false),
+        always_forwards: given.forwarding.unwrap_or(true),
+    })
+}
+
+/// How many endpoints a part of a tree has that serves one rail. That is a leaf, or a whole pod if no tier joins the pods.
+fn segment(topology: &dyn Topology) -> u32 {
+    let per_leaf = topology.endpoints_at(RouterId(0));
+    let is_apart = |&leaf: &u32| topology.distance(RouterId(0), RouterId(leaf)).is_none();
+    per_leaf * (1..topology.shape().endpoints / per_leaf).find(is_apart).unwrap_or(1)
+}
+
+/// The number of rails that servers of this `size` have, on a topology of this `kind`.
+fn count_rails(given: Rails, size: u32, kind: &str, topology: &dyn Topology) -> Result<u32, Invalid> {
+    if !TREES.contains(&kind) {
+        let fix = format!("leave it out, or use one of {TREES:?}");
+        return Err(KEYS.invalid("rails", format!("a {kind} has no leaves to be rails"), fix));
+    }
+    let rails = match given {
+        Rails::Count(count) => KEYS.count("rails", count)?,
+        Rails::Flag(_) => size,
+    };
+    if !size.is_multiple_of(rails) {
+        let problem = format!("a server's {size} endpoints do not divide among {rails} rails");
+        return Err(KEYS.invalid("rails", problem, format!("use a number that divides {size}")));
+    }
+    let ports = segment(topology);
+    let segments = topology.shape().endpoints / ports;
+    if !segments.is_multiple_of(rails) {
+        let name = if ports == topology.endpoints_at(RouterId(0)) { "leaves" } else { "pods" };
+        let fix =
+            format!("have a multiple of {rails} {name}, or give another number of rails, as in `rails = 4`");
+        return Err(KEYS.invalid(
+            "rails",
+            format!("{segments} {name} do not divide among {rails} rails"),
+            fix,
+        ));
+    }
+    Ok(rails)
 }

@@ -56,7 +56,7 @@ use crate::{Network, Scenario, congestion, ethernet, routing, topology, traffic,
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 32;
+    const VERSION: u32 = 33;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -76,10 +76,11 @@ impl FromScenario for Network {
         let kinds = Kinds::installed();
         let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
+        let has_short_queues = protocol.is_some() && !is_ethernet;
         let rule = |router: &RouterDesign| {
             let buffer =
                 Bytes(router.buffers().map(|buffers| buffers.smallest()).min().unwrap_or_default().into());
-            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer))
+            (routing.build)(&rule_keys, &routing::Blueprint::new(largest_packet, buffer, has_short_queues))
         };
         let routing::Traits { paths, reconsiders, .. } = rule(&router)?.traits();
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
@@ -88,10 +89,13 @@ impl FromScenario for Network {
             return Err(Invalid::new("routing.kind", problem, "use \"ugal\""));
         }
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
+        let machine = given.servers.machine;
+        let host = machine.map_or(host, |machine| machine.host(host));
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
-        let (names, servers) = (Names::default(), given.servers);
+        let (names, servers) =
+            (Names::default(), machine.map_or(given.servers, |it| it.servers(given.servers)));
         let mut blueprint =
             topology::Blueprint { paths, reconsiders, links: &mut links, inputs, names, servers };
         let topology = Planes::of((kind.build)(&keys, &mut blueprint)?, planes)?;
@@ -103,6 +107,7 @@ impl FromScenario for Network {
         transport.window = transport.window_for(slowest.unwrap_or(injection_bandwidth));
         let topology = topology::slow::apply(topology, &names, &mut links)?;
         let topology = router.fit_to((topology, &names), &mut links, &priorities, inputs)?;
+        transport.fit_to(&links);
         let mut servers = Servers::new(servers, kind.name, &*topology)?;
         links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
         if !is_ethernet && !router.has_pools {
@@ -151,7 +156,7 @@ impl FromScenario for Network {
                 rule,
                 &*topology,
                 &priorities,
-                &placement.addresses,
+                &placement,
             )?,
             deadlock: Deadlock::new(kind.is_built_in, routing.is_built_in),
             hello,
@@ -197,6 +202,7 @@ impl FromScenario for Network {
             network.routing.waypoints_from,
         );
         let mut dead = network.hello.map(|hello| hello.foresee(&network)).unwrap_or_default();
+        network.faults.foresee(&mut dead, &network.placement);
         network.circuits.foresee(&mut dead);
         network.routing.detours = Detours::new(dead);
         if let Some(slicing) = &mut network.placement.slicing {
@@ -247,8 +253,9 @@ impl FromScenario for Network {
 
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
-        let detours =
-            if self.hello.is_some() || !self.circuits.are_none() { ", and more for detours" } else { "" };
+        let has_detours =
+            self.hello.is_some() || !self.circuits.are_none() || !self.routing.detours.are_none();
+        let detours = if has_detours { ", and more for detours" } else { "" };
         let classes = match self.priorities.count() {
             1 => String::new(),
             count => format!(", in each of {count} priority classes"),
@@ -306,7 +313,7 @@ impl FromScenario for Network {
 
 fn has_telemetry(given: &Scenario, protocol: Option<&dyn TransportProtocol>) -> Result<bool, Invalid> {
     let (kinds, Some(protocol)) = (Kinds::installed(), protocol) else { return Ok(false) };
-    let name = kinds.controls.select(&protocol.chosen_control(&given.transport), congestion::KEYS)?.0.name;
+    let name = kinds.controls.select(&protocol.chosen_control(given), congestion::KEYS)?.0.name;
     let is_read = kinds.telemetry_readers.contains(&name);
     if is_read && given.router.kind != RouterKind::Ethernet {
         let problem = format!("\"{name}\" reads telemetry, which routers with credits don't add");
@@ -375,10 +382,8 @@ impl Network {
         let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
         let (entries, mut pool) =
             traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
-        let (_, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
+        let (topology, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
         let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
-        let pins_flows =
-            transports::of(given.transport.kind).is_none() && self.routing.keeps_flows_together();
         let (mut has_job, mut needs_flops) = (false, false);
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             let fabric = Fabric {
@@ -391,11 +396,11 @@ impl Network {
                 servers: &self.servers,
                 host: &self.host,
                 lattice: lattice.as_deref(),
+                kind: topology.name,
                 mtu: self.transport.mtu,
                 header: self.transport.header,
                 acknowledges: self.transport.reliable,
-                has_waypoints: self.routing.waypoints_from < u64::MAX,
-                pins_flows,
+                has_connections: transports::of(given.transport.kind).is_some(),
             };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
@@ -409,7 +414,7 @@ impl Network {
             scope.selections.iter().for_each(|members| pool.take(members));
             self.traffic_scopes.push(scope);
         }
-        self.host.ignore_unused(has_job, needs_flops, inputs);
+        given.host.ignore_unused(has_job, needs_flops, inputs);
         Ok(reducing.into_inner())
     }
 

@@ -45,7 +45,7 @@ pub struct Scenario {
     #[serde(default)]
     pub(crate) transport: Transport,
     /// Routers greet their neighbours for ever, and route round a link that falls silent. Without this table
-    /// nobody finds out that a link is down.
+    /// they see a link lose its signal at once, unless its fault is `silent`.
     pub(crate) hello: Option<Hello>,
     /// Groups endpoints into servers. Without this table each is by itself.
     #[serde(default)]
@@ -298,10 +298,11 @@ pub struct Transport {
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,
     /// For `uet`, `roce`: how many lasting connections (queue pairs) a pair of endpoints has in a class, up to 256. A
-    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`.
+    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`,
+    /// or under `ecmp` one for each plane.
     pub connections: Option<Connections>,
     /// For `uet`, `roce`: when a connection may send. Give a name, or a table with that `kind` and any of its keys. Default:
-    /// `nscc` under `uet`, and `dcqcn` under `roce`.
+    /// `nscc` under `uet`. Under `roce` it is `dcqcn`, or `dctcp` among routers with credits.
     pub congestion_control: Option<KindChoice>,
     /// For `uet`, `roce`: one round trip for every connection to start from, and every default queue to hold.
     /// Default: each connection takes that of its own path, when idle.
@@ -395,6 +396,9 @@ pub struct Fault {
     pub at: Time,
     /// For `link-down`, `router-down`: when it works again. Default: never.
     pub repair_at: Option<Time>,
+    /// For `link-down`, `router-down`: whether the link keeps its signal, so that only `[hello]` can find out. Otherwise its routers
+    /// go round it at once. Default: `true` with `[hello]`, and else `false`.
+    pub silent: Option<bool>,
     /// For `link-down`: the two routers that the link joins, as in `[0, 1]` or `["leaf1", "spine2"]`. Give this, `endpoint` or `random`. Default:
     /// none.
     pub routers: Option<Vec<NumberOrText>>,

@@ -79,6 +79,17 @@ fn an_interleaved_pipeline_trains_llama_half_as_fast_again() {
 }
 
 #[test]
+fn for_experts_in_racks_a_taper_is_slow_and_rails_need_no_spine() {
+    let runs = run_commands_in("examples/racks.toml");
+    let [full, tapered, rail_only] = runs.each_ref().map(|run| figure(run, "traffic/0/iteration_time_ps"));
+    assert!(tapered > 1.25 * full && rail_only < 1.05 * full, "{full}, {tapered} and {rail_only}");
+    assert_eq!(figure(&runs[2], "mean_hops"), 1.0);
+    for run in runs {
+        assert_eq!(run.json("result.json")["network"]["warnings"], serde_json::json!([]));
+    }
+}
+
+#[test]
 fn a_trace_has_the_chosen_ranks_tasks_and_none_overlap_on_a_track() {
     let folder = tempfile::tempdir().unwrap();
     let warpsim = |line: &str| {
@@ -174,7 +185,7 @@ fn each_of_two_jobs_is_slower_than_it_is_alone() {
 fn the_example_machines_run_without_warnings() {
     for machine in ["fugaku", "leonardo", "lumi"] {
         let run = Program::warpsim(&locate(format!("examples/machines/{machine}.toml"))).run("--sequential");
-        assert_eq!((figure(&run, "traffic/0/collectives"), &*run.stderr), (1.0, ""));
+        assert_eq!((figure(&run, "traffic/0/collective_count"), &*run.stderr), (1.0, ""));
     }
 }
 
