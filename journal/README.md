@@ -136,6 +136,7 @@ Some things that the entries take for granted:
 - [Warnings that can be trusted](warnings.md): how saturation and unsteady windows are recognised.
 - [A window for each run](measuring.md): steady states, warnings that name the cause, and partial results.
 - [Finding a network's limit](saturation.md): the growth of a backlog decides, so overloaded runs can stop early.
+- [One test of overload](one-test-of-overload.md), which replaces the detectors of the last three entries; and a default window that leaves out no fault.
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
 - [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
 - [The report](report.md): a million links on one page that opens offline.

@@ -1,5 +1,7 @@
 # A window for each run, warnings that name the cause, and partial results
 
+Its rules for overloads were replaced by [one test](one-test-of-overload.md).
+
 In seven ordinary studies, `8592cfd` gave figures that were correct but would have misled an architect. This entry is about the warnings and the
 measuring window that mend those. Each study was run before and after.
 

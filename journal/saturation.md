@@ -1,5 +1,7 @@
 # Finding a network's limit with short runs
 
+Its rules for overloads were replaced by [one test](one-test-of-overload.md).
+
 **The problem.** Finding where a network saturates took a hand-written loop over loads. Its overloaded points cost the most, because each drained a backlog that told
 nothing new. On a dragonfly of 5,256 endpoints whose minimal routing carries 0.014, a run at a load of 0.5 takes 5.2 core-seconds to its end. Stopped after a quarter of its stream, it takes 0.8.
 

@@ -1,5 +1,7 @@
 # Utilisation in the measuring window, and warnings that can be trusted
 
+Its rules for overloads were replaced by [one test](one-test-of-overload.md).
+
 [A later entry](measuring.md) tightens `saturated`, `not_steady` and `window_limited`.
 
 ## Utilisation

@@ -1,5 +1,7 @@
 # A backlog that grew unevenly had no warning
 
+Its rules for overloads were replaced by [one test](../one-test-of-overload.md).
+
 **Found by** the law of warnings, and independent tests of lists and scale-up ports.
 
 **How it showed.** Latencies grew with the run's length, with no warning: on a ring of FIFO routers, under an overload that set in late, at one port in a short stream, and for lists of very unequal messages.

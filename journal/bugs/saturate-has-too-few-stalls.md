@@ -1,6 +1,6 @@
 # `saturate` is inexact where timeouts stall whole flows
 
-This is still open.
+This was closed by [one test of overload, and other seeds](../one-test-of-overload.md). The rest of this entry is as it stood before.
 
 **Found by** independent tests of `saturate`.
 
