@@ -42,6 +42,9 @@ That removed the rule about the empty name, and the record of which ids only cop
 A host that leaves at SIGHUP first took the later machines from the rosters that it reports to its launcher. It reports only those that its launcher lacks, so its note named the old machines.
 `an_old_launcher_follows_the_run_…` found that. It now keeps the latest roster from either source.
 
+An independent reading found four more. The machines that a note named got one login each, though they might be booting. A start that gained a store skipped the notes. A note that could not be written
+failed a good hand-over. And a note had the launcher's last commit, though the machine might have a later one. All four are mended.
+
 ## What is left
 
 - The five authorities still share no trait, a host has no single record of its state, and `--sequential` commits by a path of its own.

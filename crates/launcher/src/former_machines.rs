@@ -164,6 +164,7 @@ impl MachineList {
     /// Adds the machines that notes name, and says whether any is new. The run may have had a single one of those.
     fn follow(&mut self, moved_to: &BTreeSet<String>) -> bool {
         let known = self.machines.len();
+        self.noted.extend(moved_to.iter().filter(|it| !self.machines.contains_key(*it)).cloned());
         self.add(moved_to.iter().cloned().zip((0..).map(HostId)));
         let is_news = self.machines.len() > known;
         if is_news {
@@ -188,6 +189,15 @@ impl MachineList {
                 break recalled;
             }
         };
+        let silent = Vec::from_iter(
+            self.noted.difference(&recalled.answered).take(MACHINES_SHOWN).map(String::as_str),
+        );
+        if !silent.is_empty() {
+            let silent = silent.join(", ");
+            display::warn(&format!(
+                "the run went on on {silent}, which never answered, so a commit that only they know of is given up"
+            ));
+        }
         let mut dropped = self.out_of_sight(start, here >= floor);
         dropped.retain(|&machine| !recalled.answered.contains(machine));
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
@@ -237,7 +247,8 @@ impl MachineList {
         Some(recalled)
     }
 
-    /// A machine may be booting, so logins that fail are tried again until the offers make up the checkpoint that is `lacked`.
+    /// A machine may be booting, so logins that fail are tried again until the offers make up the checkpoint that is `lacked`,
+    /// and all that notes have named have answered.
     fn await_offers(
         &self,
         logins: &mut Logins,
@@ -249,7 +260,7 @@ impl MachineList {
         let mut awaited = BTreeMap::from_iter(self.machines.iter().map(|(machine, &host)| (host, machine)));
         let limit = |recalled: &Recalled| {
             let unheard = self.machines.len() - recalled.stopped.len();
-            if self.could_have_all_copies(unheard.min(dropped)) {
+            if self.could_have_all_copies(unheard.min(dropped)) || !self.noted.is_subset(&recalled.answered) {
                 timeouts::LISTENING
             } else {
                 timeouts::START
@@ -278,7 +289,8 @@ impl MachineList {
                 failed.insert(host, machine);
             }
             if awaited.is_empty() {
-                is_lacking = collection.latest_on(self.machines.values()) < lacked;
+                is_lacking = collection.latest_on(self.machines.values()) < lacked
+                    || !self.noted.is_subset(&recalled.answered);
             }
         }
         (collection, recalled)

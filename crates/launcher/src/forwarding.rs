@@ -43,7 +43,8 @@ impl ForwardingNote {
             return Ok(());
         }
         let text = serde_json::to_vec(&Self::read(out, name, self.after).and(self))?;
-        places(out, name).try_for_each(|place| write_privately(&place, FILE, &text))
+        let written = Vec::from_iter(places(out, name).map(|place| write_privately(&place, FILE, &text)));
+        written.into_iter().collect()
     }
 
     fn and(mut self, other: Self) -> Self {

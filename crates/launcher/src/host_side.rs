@@ -139,7 +139,7 @@ fn serve(
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let name = saved_name(&settings.job);
-    if !is_local && !config.launch.has_committed && settings.store.is_none() {
+    if !is_local && !config.launch.has_committed {
         let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).machines;
         unasked.retain(|it| {
             !config.former_machines.contains(it) && hosts.0.iter().all(|host| host.name.as_str() != it)
@@ -249,10 +249,11 @@ fn serve(
     }
     let ending = ending?;
     if matches!(ending, Ending::Left(_)) && !is_local {
-        let after = last_recorded(folder.path(), &name)?;
-        ForwardingNote { after, machines: listed.machines() }
-            .leave(&out, &name)
-            .while_("noting where the run has gone")?;
+        // A disk that is full or failing may be why it leaves.
+        let after = last_recorded(folder.path(), &name).unwrap_or(config.launch.floor);
+        if let Err(why) = (ForwardingNote { after, machines: listed.machines() }).leave(&out, &name) {
+            launchers.broadcast(&HostMessage::Text(format!("it can't note where the run has gone: {why}")));
+        }
     }
     if let Ending::Reached(commit) = &ending {
         let send = |contribution| {

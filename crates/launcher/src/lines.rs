@@ -173,7 +173,7 @@ impl Launcher<'_> {
         if self.is_news(&commit) {
             // Lines keep their order while the disk is well. One that is not must not hold up all else.
             let members = self.members_beside(announcer);
-            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit, members));
+            let is_well = self.recorder.as_ref().is_none_or(|recorder| recorder.record(&commit, members));
             self.held_back = Some(commit);
             self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }

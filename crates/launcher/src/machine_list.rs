@@ -34,6 +34,9 @@ pub(super) struct MachineList {
     pub machines: BTreeMap<String, HostId>,
     /// The words of its `--launch`. A Slurm job has none.
     pub template: Option<Vec<String>>,
+    /// Those that only a [note](super::forwarding) has named. Nothing tells how far they have come.
+    #[serde(skip)]
+    pub noted: BTreeSet<String>,
 }
 
 /// The machines that the hosts file lists after its `edits`, each with the number of one of its hosts.
@@ -52,6 +55,7 @@ impl MachineList {
             copies: machines.len().clamp(1, COPIES),
             machines,
             template: fleet.template().map(Vec::from),
+            noted: BTreeSet::new(),
         }
     }
 

@@ -32,9 +32,10 @@ pub fn answer_query() -> Result<(), Failure> {
         Some(Query::Recall { out, name, run, note }) => {
             let places = recall(&out, &name, run)?;
             let moved_to = ForwardingNote::read(&out, &name, note.after).machines;
+            let offer = Offer { moved_to, ..Offer::of(&places, Time::ZERO) };
             // A disk that can't be written must still hand over its files.
-            _ = note.leave(&out, &name);
-            say(&Transfer::Offer(Offer { moved_to, ..Offer::of(&places, Time::ZERO) }));
+            _ = ForwardingNote { after: note.after.max(offer.recorded), ..note }.leave(&out, &name);
+            say(&Transfer::Offer(offer));
             while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
                 files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
             }

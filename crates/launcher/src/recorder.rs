@@ -57,9 +57,8 @@ pub(super) struct Recorder {
     pub remembered: Memory,
     notes: mpsc::Sender<Note>,
     machines: MachineFile,
-    /// The machines that are listed, as they were last written down, and those that it has last had remain.
+    /// The machines that are listed, as they were last written down.
     listed: Option<(u64, MachineList)>,
-    remaining: Option<(u64, MachineList)>,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
     has_complained: bool,
 }
@@ -89,9 +88,8 @@ impl Recorder {
         let ((notes, to_note), mut noted) = (mpsc::channel(), Vec::new());
         let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
         let machines = MachineFile::new(folder.clone());
-        let (list, mut to_remain) = (machines.clone(), None);
+        let (list, mut remained) = (machines.clone(), None);
         let mut record = move |(commit, remaining): &(Commit, Option<_>)| {
-            to_remain = remaining.clone().or(to_remain.take());
             // Only a launcher that starts makes the secret, so the folder has been removed since.
             if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
@@ -100,8 +98,10 @@ impl Recorder {
             noted.extend(to_note.try_iter());
             memory.update(&noted, has_other_authority).map_err(|error| error.to_string())?;
             noted.clear();
-            to_remain.iter().try_for_each(|it| list.strike_out(it)).map_err(|error| error.to_string())?;
-            to_remain = None;
+            if let Some(news) = remaining.as_ref().filter(|_| *remaining != remained) {
+                list.strike_out(news).map_err(|error| error.to_string())?;
+                remained.clone_from(remaining);
+            }
             // If the folder is being removed, the next commit gives it the id again.
             unless_absent(id.renew(&out, &name, commit.time())).map(drop).map_err(|error| error.to_string())
         };
@@ -133,7 +133,6 @@ impl Recorder {
             notes,
             machines,
             listed: None,
-            remaining: None,
             has_complained: false,
         })
     }
@@ -174,15 +173,14 @@ impl Recorder {
     ///
     /// The record is abridged, since a floor needs no rows.
     /// Once it is synced, all machines are struck out but those that are listed, and the commit's `members`, if those are known.
-    pub fn record(&mut self, commit: &CommitDelta, members: Option<Vec<(String, HostId)>>) -> bool {
+    pub fn record(&self, commit: &CommitDelta, members: Option<Vec<(String, HostId)>>) -> bool {
         let remaining = self.listed.clone().zip(members).map(|((additions, mut list), members)| {
             let listed = list.machines.len();
             list.add(members);
             list.copies = if list.machines.len() > listed { 1 } else { list.copies };
             (additions, list)
         });
-        let news = remaining.filter(|it| self.remaining.replace(it.clone()).as_ref() != Some(it));
-        self.commits.send((Commit::abridged(commit.checkpoint, commit.totals), news)).is_ok()
+        self.commits.send((Commit::abridged(commit.checkpoint, commit.totals), remaining)).is_ok()
             && !self.has_complained
     }
 
@@ -234,7 +232,6 @@ mod tests {
             notes: mpsc::channel().0,
             machines: MachineFile::new(folder.path().into()),
             listed: None,
-            remaining: None,
             has_complained: false,
         };
         assert!((0..100).filter_map(|_| recorder.look()).count() < 100);

@@ -125,7 +125,7 @@ pub enum Action {
 /// What disks remember of a run's past in a shared store.
 #[derive(Clone, Debug)]
 pub struct FormerNames {
-    /// The ids that it has had there, each with whether only copies of folders remember it.
+    /// Its ids in stores.
     pub ids: BTreeSet<RunId>,
     /// The last commit that they know of.
     pub floor: Time,

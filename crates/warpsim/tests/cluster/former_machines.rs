@@ -257,6 +257,28 @@ fn an_old_launcher_follows_the_run_from_the_machines_that_it_knows_to_the_later_
     }
 }
 
+/// The later machines refuse their first logins.
+#[test]
+fn an_old_launcher_waits_for_the_later_machines_though_it_gains_a_store() {
+    if !has_root() {
+        return;
+    }
+    let mut site = launched_on_four_of_seven();
+    let (out, old, tries) = (site.disk(0), site.path("old"), site.path("tries"));
+    cut_power_of_launch(&mut site);
+    shell(&format!("cp -a {out:?} {old:?}"));
+    list(&site, 4..7);
+    site.survive(3, launch_on_own_disks);
+    (0..3).for_each(|_| site.await_commit());
+    cut_power_of_launch(&mut site);
+    shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
+    list(&site, 0..4);
+    refuse_logins(&site, &[4, 5, 6], &format!("echo >>{tries:?}; test $(wc -l <{tries:?}) -le 9"));
+    site.flags = format!("--store {}", site.path("store").display());
+    assert_no_line_goes_back(&mut site, launch_on_own_disks);
+    site.finish();
+}
+
 /// Has the logins to these machines fail while the shell's `condition` holds.
 fn refuse_logins(site: &Site, machines: &[usize], condition: &str) {
     let names = Vec::from_iter(machines.iter().map(|&machine| site.wiring.address(machine))).join("|");
