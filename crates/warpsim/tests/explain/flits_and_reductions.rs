@@ -14,7 +14,7 @@ const ALLREDUCE: &str = "{ kind = 'allreduce', algorithm = 'in-network', size = 
 const FLOOD: &str = "kind = 'incast', arrivals = 'together', messages = 1, size = '256KiB'";
 const STREAM: &str =
     "{ kind = 'incast', endpoints.list = [1], to = [4], load = 0.3, messages = 60, size = '4KiB' }";
-const OUTAGE: &str = "faults = [{ kind = 'link-down', routers = [1, 2], at = '5us' }]";
+const OUTAGE: &str = "faults = [{ kind = 'link-down', routers = [1, 2], at = '5us', silent = true }]";
 
 /// Of a run on a line of four routers, with two endpoints at each.
 fn explanation(router: &str, keys: &str, traffic: &str) -> Value {
