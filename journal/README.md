@@ -81,6 +81,7 @@ Some things that the entries take for granted:
 
 ## Surviving failures
 
+- [One keeper of copies](keeper.md): it compares states in place of meeting events, and a start prunes a store by a token in memory.
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [What no recovery can mend](limits-of-recovery.md)
@@ -112,7 +113,8 @@ Some things that the entries take for granted:
 - [A training step as it is done now](training.md): schedules as lists, the cost of overlap, tokens by server, and how the bubble is found. It replaces the part of the entry above that is about training.
 - [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [A ring through each NIC](multi-ring.md): the default collectives among servers.
-- [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time.
+- [Choosing a collective's algorithm](choosing-algorithms.md): by an estimate of its time. The next entry replaces it.
+- [Choosing as a library does](library.md): NCCL's and MPI's choices, their costs, forwarding and planes.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
@@ -124,6 +126,7 @@ Some things that the entries take for granted:
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
 - [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
 - [Reading files as people save them](reading-files.md): one reader of tables, routers' own numbers and names, and importers.
+- [Readers that do not guess](declared-tables.md): units, spacing and cables are declared; gzip; a GOAL rank's nics; the delay of notices.
 - [Kinds that another crate can add](kinds.md): built-in topologies, rules and patterns use the same traits as a user's.
 
 ## Helping the user

@@ -65,10 +65,18 @@ function draw(box, traces, { height = 320, ...layout }) {
   queueMicrotask(() => {
     const whole = { ...style, ...legendLayout(traces, box.clientWidth, height), ...layout };
     box.style.height = `${whole.height}px`;
-    Plotly.react(box, traces, whole, tools);
+    // Plotly.react would keep the first axes of the box, as those to go back to after a zoom.
+    Plotly.newPlot(box, traces, whole, tools);
   });
   return box;
 }
+
+// Plotly does not redraw for paper, so there a chart is scaled to fit.
+const drawings = () => document.querySelectorAll(".main-svg");
+addEventListener("beforeprint", () =>
+  drawings().forEach((svg) => svg.setAttribute("viewBox", `0 0 ${svg.getAttribute("width")} ${svg.getAttribute("height")}`)),
+);
+addEventListener("afterprint", () => drawings().forEach((svg) => svg.removeAttribute("viewBox")));
 
 const chart = (traces, layout) => draw(chartBox(), traces, layout);
 

@@ -298,7 +298,8 @@ pub struct Transport {
     /// `"16KiB"`.
     pub ack_every: Option<Bytes>,
     /// For `uet`, `roce`: how many lasting connections (queue pairs) a pair of endpoints has in a class, up to 256. A
-    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`.
+    /// message is spread over them. `"per-message"` gives each message its own, as simulators of flows do. Default: `1`,
+    /// or under `ecmp` one for each plane.
     pub connections: Option<Connections>,
     /// For `uet`, `roce`: when a connection may send. Give a name, or a table with that `kind` and any of its keys. Default:
     /// `nscc` under `uet`. Under `roce` it is `dcqcn`, or `dctcp` among routers with credits.
@@ -441,7 +442,8 @@ pub struct Output {
     /// Latencies count the messages created in this window, and `accepted_load` what is delivered in it. With
     /// `"steady"`, each run finds its own, after the warm-up and before the drain. A `from` that is left out is 0, and a
     /// `to` the last delivery. Default: `"steady"` if all the traffic is long streams that last throughout that
-    /// window, and otherwise from when the first traffic begins to the last delivery.
+    /// window, widened to take in every fault and change of circuits; and otherwise from
+    /// when the first traffic begins to the last delivery.
     pub measure: Option<Measure>,
     /// The step of the time series. Default: `"10us"`.
     pub sample_every: Option<Time>,

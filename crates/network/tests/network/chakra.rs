@@ -54,7 +54,7 @@ fn the_kth_collective_of_a_group_is_the_same_in_each_file_whenever_it_runs() {
     let (even, odd) = (nodes("even"), nodes("odd"));
     let study = trace(&[&even, &odd, &even, &odd]).named_file("x.json", r#"{"even": [0, 2], "odd": [3, 1]}"#);
     let run = study.traffic("kind = 'trace', file = 'x.0.et', element = '4B', algorithm = 'ring'").check();
-    assert_eq!(run.count("traffic/0/collectives"), 4);
+    assert_eq!(run.count("traffic/0/collective_count"), 4);
     assert_eq!(run.count("traffic/0/collective_bytes"), 4 * 4 * (600 + 300));
     // The size of an all-gather is that of a rank's own block.
     assert_eq!((run.count("messages/sent"), run.count("bytes_delivered")), (4 * 3, 4 * 3 * 1200));
@@ -65,7 +65,7 @@ fn the_kth_collective_of_a_group_is_the_same_in_each_file_whenever_it_runs() {
 fn every_type_of_collective_runs_among_all_ranks_if_it_names_no_group() {
     let nodes = Vec::from_iter((0..=BARRIER).map(|comm_type| Node::collective(comm_type, 5000, "")));
     let run = with_keys(trace(&[&nodes, &nodes, &nodes]), "endpoints.count = 3").check();
-    assert_eq!((run.count("traffic/0/collectives"), &run.json["outcome"]), (10, &"completed".into()));
+    assert_eq!((run.count("traffic/0/collective_count"), &run.json["outcome"]), (10, &"completed".into()));
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn a_collective_keeps_to_the_dimensions_that_it_involves() {
 fn involved_dimensions_that_are_not_known_are_refused_with_the_key_that_would_tell() {
     let spanning =
         |involved: &[bool]| trace(&[&[Node::collective(ALLGATHER, 100, "").spanning(involved)][..]; 4]);
-    assert_eq!(spanning(&[true, true]).check().count("messages/sent"), 4 * 3);
+    assert_eq!(spanning(&[true, true]).check().count("traffic/0/collectives/0/ranks"), 4);
     for (mut study, words) in [
         (spanning(&[true, false]), "x.0.et, node 0: its `involved_dim` leaves out a dimension"),
         (with_keys(spanning(&[true]), "dimensions = [2, 2]"), "fewer than 2 dimensions"),
@@ -222,7 +222,7 @@ fn involved_dimensions_that_are_not_known_are_refused_with_the_key_that_would_te
 #[test]
 fn a_group_may_be_named_as_older_traces_and_astra_sim_do() {
     let nodes = [Node::collective(ALLGATHER, 8, "0")];
-    assert_eq!(trace(&[&nodes[..]; 4]).check().count("messages/sent"), 4 * 3);
+    assert_eq!(trace(&[&nodes[..]; 4]).check().count("traffic/0/collectives/0/ranks"), 4);
     let of = |group| [Node::collective(ALLGATHER, 8, "").with_number("comm_group", group)];
     let study =
         trace(&[&of(1), &of(1), &of(2), &of(2)]).named_file("x.json", r#"{"1": [0, 1], "2": [2, 3]}"#);
