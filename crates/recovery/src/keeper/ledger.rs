@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use warpsim_catalog::{CheckpointFileId, CheckpointId, EpochId, Inventory, PieceRange, find_rows};
 
-use super::{Files, Purpose, RowsAreGone, Transfer};
+use super::{Files, Purpose, Transfer};
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::message::Activity;
@@ -44,6 +44,9 @@ pub(super) struct Presence {
     /// Those that can be asked for files. They include hosts that are leaving, or left out.
     pub sources: BTreeSet<HostId>,
 }
+
+/// Rows that the epoch has inherited are on no host that answers.
+pub(crate) struct RowsAreGone;
 
 impl Presence {
     pub fn counts(&self, host: HostId) -> bool {

@@ -294,7 +294,8 @@ impl ViewChange {
         };
         if let Some(store) = self.store.as_ref().filter(|_| config.shared_store) {
             let earlier = reports.values().filter_map(|report| report.token.as_ref());
-            plan.token = Token::renewed(&plan, earlier, store, config.until);
+            let origin = plan.origin.as_ref().map(|origin| origin.commit.checkpoint);
+            plan.token = Token::renewed(plan.epoch, origin, plan.stop(config.until), earlier, store);
         }
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));
