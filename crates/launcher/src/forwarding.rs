@@ -1,18 +1,17 @@
 //! The note that a run leaves on a machine when it goes on elsewhere. A launcher whose disk is old finds the later machines by it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
+use warpsim_catalog::HostId;
 use warpsim_cluster::{Edits, Folder, write_privately};
 use warpsim_model::Time;
 use warpsim_recovery::RosterVersion;
 use warpsim_store::own;
 use warpsim_transport::{HostName, Hosts};
-
-use super::machine_list;
 
 /// Beside a host's checkpoints.
 const FILE: &str = "moved.json";
@@ -60,13 +59,19 @@ impl LatestRoster {
     pub fn note(&self, hosts: &Hosts, edits: &Edits) {
         let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if edits.version >= latest.0 {
-            *latest = (edits.version, machine_list::listed(hosts, edits).into_keys().collect());
+            *latest = (edits.version, listed(hosts, edits).into_keys().collect());
         }
     }
 
     pub fn machines(&self) -> BTreeSet<String> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).1.clone()
     }
+}
+
+/// The machines that the hosts file lists after its `edits`, each with the number of one of its hosts.
+pub(super) fn listed(hosts: &Hosts, edits: &Edits) -> BTreeMap<String, HostId> {
+    let hosts = hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
+    hosts.filter(|(_, host)| !edits.removed.contains(host)).collect()
 }
 
 /// Where the hosts that have worked on this disk keep the run's checkpoints.

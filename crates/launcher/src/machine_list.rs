@@ -11,12 +11,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{HostId, RunId};
-use warpsim_cluster::{Edits, write_privately};
+use warpsim_cluster::write_privately;
 use warpsim_recovery::COPIES;
 use warpsim_store::own;
-use warpsim_transport::Hosts;
 
 use super::fleet::Fleet;
+use super::forwarding::listed;
 use super::protocol::HostConfig;
 
 /// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
@@ -34,12 +34,6 @@ pub(super) struct MachineList {
     pub machines: BTreeMap<String, HostId>,
     /// The words of its `--launch`. A Slurm job has none.
     pub template: Option<Vec<String>>,
-}
-
-/// The machines that the hosts file lists after its `edits`, each with the number of one of its hosts.
-pub(super) fn listed(hosts: &Hosts, edits: &Edits) -> BTreeMap<String, HostId> {
-    let hosts = hosts.0.iter().map(|host| host.name.as_str().to_owned()).zip((0..).map(HostId));
-    hosts.filter(|(_, host)| !edits.removed.contains(host)).collect()
 }
 
 impl MachineList {

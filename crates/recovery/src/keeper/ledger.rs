@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use warpsim_catalog::{CheckpointFileId, CheckpointId, EpochId, Inventory, PieceRange, find_rows};
 
-use super::{Files, Purpose, RowsAreGone, Transfer};
+use super::batch::{Files, Purpose, Transfer};
 use crate::leader::attendance::Attendance;
 use crate::leader::followers::Followers;
 use crate::message::Activity;
@@ -12,6 +12,9 @@ use crate::parts::Receipt;
 use crate::replicas::Placement;
 use crate::sickness::eviction::Evictions;
 use crate::{Config, HostId, Member, Plan};
+
+/// Rows that the epoch has inherited are on no host that answers.
+pub(crate) struct RowsAreGone;
 
 /// A transfer names no more sources than this.
 const MOST_SOURCES: usize = 5;

@@ -20,7 +20,9 @@ use std::time::Duration;
 pub(crate) use batch::Progress;
 pub use batch::{Batch, Files, Purpose, Transfer};
 pub(crate) use holder::Holder;
+pub(crate) use ledger::RowsAreGone;
 use ledger::{Ledger, Presence};
+pub(crate) use token::Start;
 pub use token::Token;
 use warpsim_catalog::{CheckpointId, Inventory, Retention};
 use warpsim_model::Time;
@@ -59,9 +61,6 @@ struct Lane {
     ordered: Option<Batch>,
     queue: VecDeque<Transfer>,
 }
-
-/// Rows that the epoch has inherited are on no host that answers.
-pub(crate) struct RowsAreGone;
 
 impl Keeper {
     pub fn new(now: Duration, plan: &Plan, store: &Inventory, config: &Config) -> Self {

@@ -9,20 +9,26 @@ use serde::{Deserialize, Serialize};
 use warpsim_catalog::{CheckpointId, EpochId, Inventory};
 use warpsim_model::Time;
 
-use crate::Plan;
-
 /// What one start of a run may prune in a shared store: for some epochs, the checkpoints before a time. Those are all that the start has
 /// written itself, and any that the one which it resumed from had superseded.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Token(BTreeMap<EpochId, Time>);
 
+/// What a token needs to know of a new plan.
+pub(crate) struct Start {
+    pub epoch: EpochId,
+    /// The epoch that wrote the checkpoint which it resumes from, if any, and the time at which it begins.
+    pub origin: Option<EpochId>,
+    pub time: Time,
+    pub stops_at_once: bool,
+}
+
 impl Token {
     /// That of a new plan, given its members' last epochs and tokens. It drops those of which the store has nothing left.
     pub(crate) fn renewed<'t>(
-        plan: &Plan,
+        Start { epoch, origin, time, stops_at_once }: Start,
         earlier: impl Iterator<Item = &'t (EpochId, Self)>,
         store: &Inventory,
-        until: Option<Time>,
     ) -> Self {
         let stored = &BTreeSet::from_iter(store.files.iter().map(|file| file.checkpoint.epoch));
         // The last epoch may still be writing.
@@ -30,11 +36,11 @@ impl Token {
             token.0.iter().filter(move |(epoch, _)| *epoch == last || stored.contains(epoch))
         });
         let mut all = Vec::from_iter(inherited.map(|(&epoch, &before)| (epoch, before)));
-        all.push((plan.epoch, Time::MAX));
-        all.extend(plan.origin.iter().map(|origin| (origin.commit.checkpoint.epoch, plan.start())));
+        all.push((epoch, Time::MAX));
+        all.extend(origin.map(|origin| (origin, time)));
         // A run that stops where it begins leaves a checkpoint that is as good as any other of that time.
-        if plan.stop(until) == Some(plan.start()) {
-            let equals = store.files.iter().map(|file| file.checkpoint).filter(|it| it.time == plan.start());
+        if stops_at_once {
+            let equals = store.files.iter().map(|file| file.checkpoint).filter(|it| it.time == time);
             all.extend(equals.map(|it| (it.epoch, it.time.saturating_add(Time(1)))));
         }
         all.sort_unstable();

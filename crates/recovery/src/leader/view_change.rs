@@ -9,6 +9,7 @@ use warpsim_model::Time;
 
 use crate::authority::Session;
 use crate::context::Context;
+use crate::keeper::Start;
 use crate::leader::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
@@ -294,7 +295,13 @@ impl ViewChange {
         };
         if let Some(store) = self.store.as_ref().filter(|_| config.shared_store) {
             let earlier = reports.values().filter_map(|report| report.token.as_ref());
-            plan.token = Token::renewed(&plan, earlier, store, config.until);
+            let start = Start {
+                epoch: plan.epoch,
+                origin: plan.origin.as_ref().map(|origin| origin.commit.checkpoint.epoch),
+                time: plan.start(),
+                stops_at_once: plan.stop(config.until) == Some(plan.start()),
+            };
+            plan.token = Token::renewed(start, earlier, store);
         }
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));
