@@ -88,7 +88,8 @@ Some things that the entries take for granted:
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
-- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
+- [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
+- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
@@ -475,7 +476,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher attached to hosts that had reached `--until`, and failed](bugs/launcher-attaches-to-hosts-that-have-stopped.md)
 - [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
 - [A leader that its launcher could not hear went on leading](bugs/leader-without-a-login.md)
-- [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md)
+- [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md), partly [replaced](run-folder.md)
 - [A `commit` line grew old while it waited for room](bugs/line-grows-old-in-a-full-pipe.md)
 - [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
 - [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)

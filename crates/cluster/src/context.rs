@@ -176,7 +176,10 @@ impl Context {
     /// Whether this host may go on writing in its folder. If not, it is stopped.
     pub async fn keeps_folder(&self) -> bool {
         let folder_lock = self.folder_lock.clone();
-        offload(move || folder_lock.confirm()).await.map_err(|lost| self.raise(Event::Fatal(lost))).is_ok()
+        offload(move || folder_lock.confirm())
+            .await
+            .map_err(|lost| self.raise(Event::Fatal(Error::of_lost_folder(lost))))
+            .is_ok()
     }
 
     /// A write that fails stops this host, unless its folder was merely wiped under it.

@@ -31,30 +31,17 @@ pub use host::{Host, StopHandle};
 pub use net::joining::join;
 pub use parent_death::die_with_parent;
 pub use publishing::completion::Completion;
-pub use publishing::drafts::{draft_of, drafted_name, write_atomically, write_once, write_privately};
-pub use publishing::names::{PARTIAL, REPORT};
 pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
-pub use publishing::output::{write_output, write_output_after};
-pub use publishing::publication::{FINAL_FILES, Publication};
-pub use publishing::publication_writer::{PublicationWriter, TableChunks};
-pub use publishing::receipts::{
-    JOB, RECEIPTS, has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_by,
-    withdraw_output,
-};
-pub use publishing::report_page;
-pub use publishing::spare_links::{SPARE_LINKS, finish_publishing};
 pub use publishing::transfer::cannot_hand_on;
-pub use publishing::turn::{PARTIAL_TABLES, Turn};
 pub use roster::Edits;
-pub use run_folder::clearing::{remove_working_files, working_files};
-pub use run_folder::folder::{Folder, lock};
-pub use run_folder::folder_lock::FolderLock;
-pub use run_folder::job_file;
-pub use run_folder::removal::{LOCK, note_removal, note_unmarked_removal, refuse_removed_run};
+pub use run_folder::folder::{Folder, lock, refuse_removed_run};
 pub use sequential_services::SequentialServices;
 pub use settings::{Launch, Place, Settings};
 pub use slow_start::say_if_slow;
 pub use storage::shared_store::{existing_store, run_key};
+use warpsim_run_folder::{
+    FINAL_FILES, FolderLock, LOCK, Publication, PublicationWriter, note_removal, write_atomically,
+};
 use warpsim_store::{held, own};
 
 /// How the error of a host begins whose credentials etcd has refused.

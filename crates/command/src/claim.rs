@@ -12,13 +12,14 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{
-    Error, Folder, FolderLock, LOCK, Publication, RECEIPTS, REPORT, Settings, build_hash, finish_publishing,
-    job_file, note_claim, note_removal, note_unmarked_removal, prepare_receipts, saved_name,
-};
+use warpsim_cluster::{Error, Folder, Settings, build_hash, saved_name};
 use warpsim_recovery::HostId;
+use warpsim_run_folder::{
+    FolderLock, LOCK, Lock, Publication, RECEIPTS, REPORT, fence, finish_publishing, job_file, note_claim,
+    note_removal, note_unmarked_removal, prepare_receipts, revoke_drafts,
+};
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, held, is_absent, own, unless_absent};
+use warpsim_store::{held, is_absent, own, unless_absent};
 
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
@@ -101,7 +102,7 @@ impl Claim {
     /// Makes the folder this job's, unless it is another's.
     pub fn new(out: &Path, job: &Job) -> Result<Self, Failure> {
         if matches!(examine(out, job)?, Standing::Free) {
-            directory::revoke_drafts(out, &[JOB]);
+            revoke_drafts(out, &[JOB]);
         }
         // It is examined again, since a draft may have got its name first.
         Self::renew(out, job)
@@ -191,9 +192,13 @@ impl Claim {
     /// Fails if the folder has become another's, or somebody has put an output in it. If it has only been emptied, it is
     /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
-        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
-        let confirm_folder_lock =
-            || self.folder_lock.iter().try_for_each(|folder_lock| folder_lock.confirm());
+        fence().and_then(|()| held::confirm(&self.out)).map_err(Error::of_lost_folder)?;
+        let confirm_folder_lock = || {
+            self.folder_lock
+                .iter()
+                .try_for_each(|folder_lock| folder_lock.confirm())
+                .map_err(Error::of_lost_folder)
+        };
         confirm_folder_lock()?;
         match examine(&self.out, &self.job)? {
             Standing::Claimed => self.require_room()?,
@@ -242,18 +247,18 @@ impl Claim {
                 if fs::metadata(&file).is_ok_and(|found| found.len() > 0) {
                     _ = own::overwrite(&file).and_then(|file| file.set_len(0));
                 }
-                // A host whose lock on the whole folder was removed still has that of its own part.
-                if is_new && exclusive {
+                // A host whose lock on the whole folder was removed, or whose launcher has lost it, still has that of its own part.
+                if exclusive && (is_new || lock.has_heartbeat()) {
                     for (_, host) in Folder::all(&self.out).unwrap_or_default() {
                         if host.join(LOCK).exists() {
                             warpsim_cluster::lock(&host, true)?;
                         }
                     }
                 }
-                // Whoever shares an old lock has one of these. Without them the run begins afresh, though `job.json` is there.
-                directory::revoke_drafts(&self.out, if is_new { &[] } else { &[HOSTS, LAUNCHER] });
-                self.update_job_file()?;
                 finish_publishing(&self.out);
+                // Whoever shares an old lock has one of these. Without them the run begins afresh, though `job.json` is there.
+                revoke_drafts(&self.out, if is_new { &[] } else { &[HOSTS, LAUNCHER] });
+                self.update_job_file()?;
                 Ok(Some(lock))
             }
         }
@@ -287,7 +292,7 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = match has_our_checkpoints {
-        true if out.join(directory::PARTIAL).exists() => warpsim_cluster::FINAL_FILES.into(),
+        true if out.join(directory::PARTIAL).exists() => warpsim_run_folder::FINAL_FILES.into(),
         true => VERDICT.into(),
         false => [VERDICT, BY_PRODUCTS, EXPLANATIONS, &[REPORT]].concat(),
     };
@@ -399,7 +404,7 @@ pub(crate) fn release_in(out: &Path) -> io::Result<Option<String>> {
 }
 
 /// Likewise, if its run is over.
-pub fn finished_by_another_release(out: &Path) -> Option<Job> {
+pub(crate) fn finished_by_another_release(out: &Path) -> Option<Job> {
     Publication::look_in(out).ok()?.then(|| job_of_another_release(out))?.filter(|_| Publication::is_in(out))
 }
 

@@ -1,8 +1,7 @@
-//! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
+//! The folder of a run or a sweep, with failures that tell the user what to do. `claim` says whose it is.
 
 use std::fmt::Display;
 use std::io::Write;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
@@ -12,51 +11,13 @@ use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use warpsim_cluster::{
-    Error, FINAL_FILES, LOCK, PARTIAL_TABLES, RECEIPTS, REPORT, SPARE_LINKS, drafted_name,
-    remove_working_files, report_page, require_outputs, withdraw_output, write_atomically, write_once,
-    write_output_after,
-};
-use warpsim_store::{Lock, entries_of, held, is_absent, own};
+use warpsim_cluster::Error;
+pub use warpsim_run_folder::names::*;
+pub use warpsim_run_folder::{remove_drafts, remove_run};
+use warpsim_run_folder::{require_outputs, write_atomically, write_once, write_output, write_output_of_run};
+use warpsim_store::{held, own};
 
 use crate::failure::{Failure, While};
-
-pub const JOB: &str = warpsim_cluster::JOB;
-pub const TABLES: &str = "tables";
-pub const PARTIAL: &str = warpsim_cluster::PARTIAL;
-pub const HOSTS: &str = "hosts";
-pub const LAUNCHER: &str = "launcher";
-/// Lists the runs in a sweep's folder.
-pub const SWEEP: &str = "sweep.json";
-
-/// What a run publishes when it is over, and would take for its own if it found it.
-pub const VERDICT: &[&str] = &[TABLES, "result.json", "diagnostic.json"];
-/// The other files that a run writes over.
-pub const BY_PRODUCTS: &[&str] = &[PARTIAL, "run.json", "summary.txt"];
-/// What `explain` adds to a folder. A colleague may have run that, as they may have drawn the report.
-pub const EXPLANATIONS: &[&str] = &["explanation.json", "explanation.trace.json"];
-pub const RESULT_TABLES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
-/// What a sweep or a search for saturation writes over.
-pub const SWEEP_TABLES: &[&str] = &[RESULT_TABLES[0], RESULT_TABLES[1], RESULT_TABLES[2], "saturation.json"];
-/// The folders of a sweep's runs.
-pub const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
-/// What a sweep adds to the folder of each of its runs.
-const SWEEP_NOTES: &[&str] = &[LOG, "failure.txt", "probe.json"];
-/// Gets such a run's standard error. It grows, so it is known by its first line and not by a receipt.
-pub const LOG: &str = "log.txt";
-pub const LOG_HEADING: &str = "warpsim: this run's standard error follows.\n";
-const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
-
-fn is_output(name: &str) -> bool {
-    let lists = [VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES];
-    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS, REPORT].contains(&name)
-        || LOCKS.contains(&Lock::name_of(name))
-        || lists.iter().any(|list| list.contains(&name))
-}
-
-fn is_draft(name: &str) -> bool {
-    drafted_name(name).is_some_and(|name| is_output(name) || [PARTIAL_TABLES, SPARE_LINKS].contains(&name))
-}
 
 /// The first of these names that is taken. An empty folder is in nobody's way.
 pub fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'a str>, Failure> {
@@ -150,67 +111,6 @@ pub(crate) fn unusable(what: impl Display, error: io::Error) -> Failure {
     }
 }
 
-/// Removes what a crash left half published. Nobody else may be using the folder.
-pub fn remove_drafts(out: &Path) {
-    remove_where(out, is_draft);
-}
-
-/// Removes the drafts of a run that may yet rename them, if the folder has lost all these `signs` of that run.
-pub(crate) fn revoke_drafts(out: &Path, signs: &[&str]) {
-    let is_runs = |name: &str| [VERDICT, BY_PRODUCTS, &[PARTIAL_TABLES]].concat().contains(&name);
-    // Another host may have come by now. A draft that is listed before there is a sign of its run is not that run's.
-    let is_vacant = || signs.iter().all(|sign| is_absent(&out.join(sign)));
-    remove_where(out, |name| drafted_name(name).is_some_and(is_runs) && is_vacant());
-}
-
-/// The names of a run's outputs that have receipts, the verdict's first.
-pub(crate) fn outputs_of_run() -> Vec<&'static str> {
-    [&FINAL_FILES, VERDICT, BY_PRODUCTS, EXPLANATIONS, SWEEP_NOTES].concat()
-}
-
-pub(crate) fn receipts_in(out: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = entries_of(&own::inside(out, RECEIPTS)?)?.into_iter();
-    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_receipt)).map(|it| it.path()).collect())
-}
-
-/// Removes a run's files, but for those that its user has added or edited. Nobody else may be using the folder.
-///
-/// The verdict goes first and the job last, so a crash leaves an unfinished run, which can be removed again.
-pub(crate) fn remove_files_of_run(out: &Path) -> Result<(), Failure> {
-    let remove = || {
-        for name in outputs_of_run() {
-            withdraw_output(out, name)?;
-        }
-        match report_page::withdraw(out) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            withdrawn => withdrawn?,
-        }
-        remove_where(out, |name| is_draft(name) || (name == LOG && is_own_log(out)));
-        remove_working_files(out)?;
-        let receipts = own::inside(out, RECEIPTS)?;
-        remove_where(&receipts, is_receipt);
-        _ = fs::remove_dir(receipts);
-        fs::remove_file(out.join(JOB))
-    };
-    remove().while_(format_args!("removing the run in {}", out.display()))
-}
-
-/// Likewise for one of a sweep's runs, whose folder goes too if that leaves it empty.
-pub fn remove_run(out: &Path) {
-    _ = remove_files_of_run(out);
-    remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
-    _ = fs::remove_dir(out);
-}
-
-fn is_receipt(name: &str) -> bool {
-    let hash = drafted_name(name).unwrap_or(name).trim_end_matches(".tables");
-    hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit())
-}
-
-fn is_own_log(out: &Path) -> bool {
-    own::read(&out.join(LOG)).is_ok_and(|log| log.starts_with(LOG_HEADING.as_bytes()))
-}
-
 fn has_users_log(out: &Path) -> io::Result<bool> {
     match own::read(&out.join(LOG)) {
         Ok(log) => Ok(!log.is_empty() && !log.starts_with(LOG_HEADING.as_bytes())),
@@ -233,17 +133,6 @@ pub fn start_log(out: &Path) -> Result<fs::File, Failure> {
     blame_users_file(out, start(), format_args!("opening the log in {}", out.display()))
 }
 
-fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
-    // It is listed and emptied as the open folder, since its name may be made to lead to another.
-    let Ok(folder) = own::open_folder(out) else { return };
-    for entry in fs::read_dir(format!("/proc/self/fd/{}", folder.as_raw_fd())).into_iter().flatten().flatten()
-    {
-        if entry.file_name().to_str().is_some_and(&is_unwanted) {
-            _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
-        }
-    }
-}
-
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub fn of_launcher(out: &Path) -> PathBuf {
     warpsim_cluster::Folder::of_launcher(out)
@@ -263,22 +152,22 @@ pub fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), F
 
 /// Likewise for an output, which never replaces a file of the user's.
 pub fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
-    publish_after(&[], out, name, contents)
+    publishing(out, name, || write_output(out, name, contents.as_ref()))
 }
 
-/// Likewise for one that must not outlive these `earlier` ones, should the folder be wiped meanwhile.
-pub fn publish_after(
-    earlier: &[&str],
+/// Likewise for one that must not appear in a folder that has been wiped, or has become another run's.
+pub fn publish_for_run(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    publishing(out, name, || write_output_of_run(out, name, contents.as_ref()))
+}
+
+/// Takes a step towards the output of this `name`.
+pub(crate) fn publishing<T>(
     out: &Path,
     name: &str,
-    contents: impl AsRef<[u8]>,
-) -> Result<(), Failure> {
+    step: impl FnOnce() -> io::Result<T>,
+) -> Result<T, Failure> {
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
-    blame_users_file(
-        out,
-        write_output_after(earlier, out, name, contents.as_ref()),
-        format_args!("writing {name} in {}", out.display()),
-    )
+    blame_users_file(out, step(), format_args!("writing {name} in {}", out.display()))
 }
 
 /// Where a launcher keeps its copy of a checkpoint.

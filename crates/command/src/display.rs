@@ -291,9 +291,9 @@ impl Display {
 
     /// Tells what is published in `out`, whichever process or machine put it there.
     pub fn verdict(&self, out: &Path) -> Result<(), Failure> {
-        directory::require_replaceable(out, &warpsim_cluster::FINAL_FILES)?;
+        directory::require_replaceable(out, &warpsim_run_folder::FINAL_FILES)?;
         if self.was_finished {
-            let checked = warpsim_cluster::Publication::refuse_earlier_tables(out);
+            let checked = warpsim_run_folder::Publication::refuse_earlier_tables(out);
             checked.map_err(|error| Failure::BadInput(miette::miette!("{error}")))?;
         }
         let result = out.join("result.json");

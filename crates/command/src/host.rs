@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use miette::miette;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
-    Completion, Error, Folder, Host, Place, Publication, RunStatistics, Settings, Source, Status,
-    StatusEvent, StopHandle, cannot_hand_on, refuse_removed_run, saved_name,
+    Completion, Error, Folder, Host, Place, RunStatistics, Settings, Source, Status, StatusEvent, StopHandle,
+    cannot_hand_on, refuse_removed_run, saved_name,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_run_folder::Publication;
 use warpsim_runtime::{Job, Simulation, explain_refusal};
 use warpsim_store::{Store, own};
 use warpsim_transport::{Hosts, Secret};
@@ -38,6 +39,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 pub fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let common = &arguments.common;
     let launch = Instant::now();
+    // A signal to one host must not stop the whole run.
+    let signals = StopSignals::catch_request_to_leave()?;
+    let start = signals.leave_if_start_hangs();
     let what = format!("{} and {} to be read", common.source.scenario.display(), common.out().display());
     let loading = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
     let listed = || read_hosts(arguments.hosts.as_ref()?, &common.out()).ok();
@@ -76,8 +80,7 @@ pub fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), 
         return display.verdict(&out);
     }
     link_gathered_checkpoint(&out, &scenario.job, me);
-    // A signal to one host must not stop the whole run.
-    let signals = StopSignals::catch_request_to_leave()?;
+    drop(start);
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;

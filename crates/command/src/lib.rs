@@ -26,7 +26,6 @@ pub mod records;
 pub mod run_names;
 pub mod scenario;
 pub mod service_url;
-pub mod set_aside;
 pub mod slurm;
 #[cfg(test)]
 mod statuses;

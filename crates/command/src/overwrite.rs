@@ -9,17 +9,20 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use miette::miette;
-use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, Settings, report_page};
+use warpsim_cluster::{Folder, Settings};
 use warpsim_recovery::HostId;
+use warpsim_run_folder::{
+    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_of_run, report_page, set_aside,
+};
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, Store, entries_of, is_absent};
+use warpsim_store::{Store, entries_of, is_absent};
 
 use crate::claim::{Claim, another_run_in, has_job, require_claimable, users_folder};
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
+use crate::display;
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::overwrite_order::Overwrite;
-use crate::{display, set_aside};
 
 /// A command's run, as the successor of any that have been set aside in its folder.
 pub struct Successor {
@@ -107,7 +110,8 @@ impl Successor {
         let _alone = self.removal.lock();
         // This run may have been replaced in its turn.
         match self.has_predecessor() && has_job(&self.out, &self.job) {
-            true => set_aside::remove_all(&directory::hold(&self.out)?),
+            true => set_aside::remove_all(&directory::hold(&self.out)?)
+                .while_(format_args!("removing the former run in {}", self.out.display())),
             false => Ok(()),
         }
     }
@@ -163,7 +167,7 @@ fn put_back(out: &Path, may_go: impl Fn(&Path) -> bool) -> Result<(), Failure> {
     if let Some(run) = due(out) {
         locks.require_ended(out)?;
         if !is_absent(&out.join(JOB)) {
-            directory::remove_files_of_run(out)?;
+            remove_files_of_run(out).while_(format_args!("removing the run in {}", out.display()))?;
         }
         set_aside::move_back(out, &run).while_(&doing)?;
         display::warn(&format!(
@@ -230,7 +234,7 @@ fn with_removable_run(
     let locks = locks?;
     locks.require_ended(out)?;
     let mut left = Folder::all(out).while_(format_args!("looking into {}", out.display()))?;
-    left.retain(|(_, host)| Folder::is_users(host));
+    left.retain(|(_, host)| !is_warpsims(host));
     if let Some(name) = users_folder(out, &left) {
         return Err(directory::occupied(out, &format!("{name} from elsewhere")));
     }

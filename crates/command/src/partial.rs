@@ -12,9 +12,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::{CheckpointId, Commit, PieceId, PieceRange};
-use warpsim_cluster::{Publication, Settings, Turn, withdraw_output};
+use warpsim_cluster::Settings;
 use warpsim_model::Time;
 use warpsim_rows::Sorter;
+use warpsim_run_folder::{Draft, Publication, withdraw_output, withdraw_partial_result_before};
 use warpsim_runtime::{Conclusion, FailedFinish, Finished, FinisherProcess, Job, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId};
 
@@ -227,24 +228,18 @@ pub fn publish(
             return withdraw_if_earlier(out, until);
         }
     };
-    let turn = Turn::for_partial_result(out, until).while_(&doing)?;
+    let mut draft = Draft::for_partial_result(out, until).while_(&doing)?;
     match rows {
         _ if conclusion.table_sizes.is_empty() => {}
-        Some(rows) => {
-            tables::write_into(&turn.draft_tables().while_(&doing)?, &conclusion, rows).while_(&doing)?;
-        }
+        Some(rows) => tables::draft(&mut draft, &conclusion, rows).while_(&doing)?,
         None => display.warn("there are no tables so far, since not all rows can be read from this machine"),
     }
     if !claim::has_job(out, job) {
         return Err("job.json has been removed").while_(&doing);
     }
-    let slow = directory::warn_if_file_is_slow(out.join(PARTIAL).display().to_string());
-    directory::blame_users_file(
-        out,
-        turn.publish_partial_result(json(&conclusion, job, until).as_bytes()),
-        doing,
-    )?;
-    drop(slow);
+    directory::publishing(out, PARTIAL, || {
+        draft.write(PARTIAL, json(&conclusion, job, until).as_bytes()).and_then(|()| draft.publish())
+    })?;
     display.partial_result(&publish::summary_text(&conclusion, job), &out.join(PARTIAL));
     Ok(())
 }
@@ -258,7 +253,7 @@ pub fn withdraw_if_over(out: &Path) {
 
 /// Removes a partial result that is of a time before `until`.
 pub(crate) fn withdraw_if_earlier(out: &Path, until: Time) -> Result<(), Failure> {
-    Turn::withdraw_partial_result_before(out, until)
+    withdraw_partial_result_before(out, until)
         .while_(format_args!("removing {}", out.join(PARTIAL).display()))
 }
 

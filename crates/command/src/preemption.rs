@@ -1,7 +1,7 @@
 //! Stopping at a signal, with a checkpoint. Stopping without one is always safe; this only saves work.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use signal_hook::low_level::emulate_default_handler;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::Status;
 use warpsim_model::Time;
-use warpsim_recovery::Announcement;
+use warpsim_recovery::{Announcement, timeouts};
 
 use crate::display::{self, Display};
 use crate::failure::{Failure, While, stopped_by_signal};
@@ -66,6 +66,22 @@ impl StopSignals {
         let signals = Self::default();
         signal_hook::flag::register(SIGTERM, signals.is_to_leave.clone()).while_("catching signals")?;
         Ok(signals)
+    }
+
+    /// Until the guard is dropped, the process ends once a request to leave has waited for as long as a hand-over may take.
+    pub fn leave_if_start_hangs(&self) -> impl Sized + use<> {
+        let (is_to_leave, (guard, dropped)) = (self.is_to_leave.clone(), mpsc::channel::<()>());
+        // A process that can't have another thread can still be killed.
+        _ = thread::Builder::new().stack_size(128 << 10).spawn(move || {
+            let lasts = |wait| dropped.recv_timeout(wait) == Err(mpsc::RecvTimeoutError::Timeout);
+            while lasts(timeouts::WAIT_NOTICE / 10) {
+                if is_to_leave.load(Relaxed) && lasts(timeouts::HAND_OVER) {
+                    display::warn("This host leaves without handing over, since it has yet to start.");
+                    std::process::exit(1);
+                }
+            }
+        });
+        guard
     }
 
     pub fn take_request_to_leave(&self) -> bool {

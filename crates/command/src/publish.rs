@@ -1,20 +1,19 @@
 //! The files that a run leaves. Each appears whole or not at all, and `result.json` comes last.
 
-use std::fs;
-use std::path::Path;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_cluster::{Outcome, Publication, RunStatistics, Turn, withdraw_output};
+use warpsim_cluster::{Outcome, RunStatistics};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
+use warpsim_run_folder::Draft;
 use warpsim_runtime::{Conclusion, Job, Simulation, Usage};
 
 use crate::claim::Claim;
-use crate::directory::{JOB, TABLES, pretty, publish_after};
+use crate::directory::{pretty, publish_for_run, publishing};
 use crate::failure::{Failure, While};
 use crate::outcome::{Assessment, add_warnings};
 use crate::tables;
@@ -71,7 +70,7 @@ pub struct Traffic {
 }
 
 impl RunMetrics {
-    /// The metrics of a run on one host that was never interrupted. This process's own time is [added last](metrics).
+    /// The metrics of a run on one host that was never interrupted. This process's own time is [added last](run_json).
     pub fn new(workers: usize, activity: Activity, usage: Usage) -> Self {
         Self {
             cpu_s: usage.cpu.as_secs_f64(),
@@ -144,20 +143,15 @@ pub fn result(
     metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
-    let out = &claim.out;
-    let doing = format!("writing tables in {}", out.display());
-    claim.confirm()?;
-    let (draft, tables) = tables::write_draft(out, conclusion, rows).while_(&doing)?.unzip();
-    let tables = Vec::from_iter(tables.into_iter().flatten().map(|name| format!("{TABLES}/{name}")));
-    // Large tables take long to write.
-    claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
-    let _turn = make_way(out, "result.json", "diagnostic.json")?;
-    draft.as_ref().map_or(Ok(()), |draft| Publication::reveal_tables(draft, out)).while_(&doing)?;
-    publish_after(&[JOB], out, "summary.txt", summary_text(conclusion, &claim.job))?;
-    self::metrics(claim, metrics, launch)?;
-    Publication::withdraw_report(out);
-    let earlier = [JOB, "summary.txt", "run.json"].into_iter().chain(tables.iter().map(String::as_str));
-    publish_after(&Vec::from_iter(earlier), out, "result.json", result_json(conclusion, &claim.job))
+    let mut draft = begin_verdict(claim)?;
+    tables::draft(&mut draft, conclusion, rows)
+        .while_(format_args!("writing tables in {}", claim.out.display()))?;
+    let files = [
+        ("summary.txt", summary_text(conclusion, &claim.job)),
+        ("run.json", run_json(metrics, launch)),
+        ("result.json", result_json(conclusion, &claim.job)),
+    ];
+    finish_verdict(claim, draft, &files)
 }
 
 /// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and
@@ -171,33 +165,35 @@ pub fn diagnostic(
     if diagnostic.is_limit() {
         return Err(Failure::halted(diagnostic.clone()));
     }
-    let out = &claim.out;
+    let files = [("run.json", run_json(metrics, launch)), ("diagnostic.json", pretty(diagnostic))];
+    finish_verdict(claim, begin_verdict(claim)?, &files)
+}
+
+fn begin_verdict(claim: &Claim) -> Result<Draft, Failure> {
     claim.confirm()?;
-    let _turn = make_way(out, "diagnostic.json", "result.json")?;
-    self::metrics(claim, metrics, launch)?;
-    Publication::withdraw_report(out);
-    publish_after(&[JOB, "run.json"], out, "diagnostic.json", pretty(diagnostic))
+    Draft::for_verdict(&claim.out).while_(format_args!("writing in {}", claim.out.display()))
 }
 
-/// Takes the turn for a verdict. The `opposite` one is removed first, so that a folder never holds both. Only a model that
-/// is not deterministic can have left that.
-fn make_way(out: &Path, verdict: &str, opposite: &str) -> Result<Turn, Failure> {
-    withdraw(out, &[opposite])?;
-    Turn::for_verdict(out, verdict).while_(format_args!("writing in {}", out.display()))
+/// The verdict is the last of the `files`.
+fn finish_verdict(claim: &Claim, mut draft: Draft, files: &[(&str, String)]) -> Result<(), Failure> {
+    for (name, text) in files {
+        publishing(&claim.out, name, || draft.write(name, text.as_bytes()))?;
+    }
+    // Large tables take long to write.
+    claim.confirm()?;
+    publishing(&claim.out, files[files.len() - 1].0, || draft.publish())
 }
 
-/// Removes outputs, but for what is the user's.
-pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    let withdraw =
-        |name| withdraw_output(out, name).while_(format_args!("removing {}", out.join(name).display()));
-    names.iter().copied().try_for_each(withdraw)
-}
-
-/// Publishes `run.json`, with the wall time and this process's processor time so far.
+/// Publishes `run.json` alone.
 pub fn metrics(claim: &Claim, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
     claim.confirm()?;
+    publish_for_run(&claim.out, "run.json", run_json(metrics, launch))
+}
+
+/// Its text, with the wall time and this process's processor time so far.
+fn run_json(metrics: RunMetrics, launch: Instant) -> String {
     let (wall_s, cpu_s) = (launch.elapsed().as_secs_f64(), metrics.cpu_s + Usage::own_cpu().as_secs_f64());
-    publish_after(&[JOB], &claim.out, "run.json", pretty(&RunMetrics { wall_s, cpu_s, ..metrics }))
+    pretty(&RunMetrics { wall_s, cpu_s, ..metrics })
 }
 
 /// The text of `result.json`.

@@ -1,8 +1,7 @@
 //! A run's tables, as Parquet files. Rows are sorted, so the files don't depend on who made which row.
 
-use std::fs::{self, File};
-use std::io::BufWriter;
-use std::path::{Path, PathBuf};
+use std::io::{self, BufWriter};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,33 +13,27 @@ use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
-use warpsim_cluster::draft_of;
 use warpsim_model::kernel::{ColumnKind, Shares};
-use warpsim_model::{Cell, TableId};
+use warpsim_model::{Cell, Table, TableId};
 use warpsim_rows::{SortedTable, Sorter};
+use warpsim_run_folder::Draft;
 use warpsim_runtime::Conclusion;
 
-use crate::directory::{TABLES, warn_if_file_is_slow};
+use crate::directory::warn_if_file_is_slow;
 
-const ROWS_IN_A_GROUP: usize = 1 << 17;
+/// Unless the table would then have too many groups.
+const ROWS_IN_A_GROUP: u64 = 1 << 17;
+/// Parquet numbers them in 16 signed bits.
+const MOST_GROUPS: u64 = 1 << 15;
 /// A column's writer is given so many cells at a time, which stay in the cache.
 const CELLS_IN_A_BATCH: usize = 1024;
 
-/// Writes a draft of `out/tables`, so that they can appear all at once, unless the model has none. It returns the draft and
-/// the names of its files.
-pub(crate) fn write_draft(
-    out: &Path,
-    conclusion: &Conclusion,
-    rows: Sorter,
-) -> Result<Option<(PathBuf, Vec<String>)>> {
-    if conclusion.table_sizes.is_empty() {
-        return Ok(None);
+/// Adds the tables to a draft, if the model has any.
+pub(crate) fn draft(draft: &mut Draft, conclusion: &Conclusion, rows: Sorter) -> Result<()> {
+    if !conclusion.table_sizes.is_empty() {
+        write_into(&draft.tables()?, conclusion, rows)?.iter().try_for_each(|name| draft.add_table(name))?;
     }
-    let draft = draft_of(out, TABLES);
-    fs::create_dir_all(&draft)?;
-    let names = write_into(&draft, conclusion, rows).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
-    File::open(&draft)?.sync_all()?;
-    Ok(Some((draft, names)))
+    Ok(())
 }
 
 /// Writes each table into a folder, and names the files. `rows` has those that were taken out of the run before its
@@ -49,12 +42,55 @@ pub fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> R
     warpsim_runtime::start_rayon();
     rows.add_rows(&conclusion.last_rows)?;
     let tables = rows.finish()?.into_par_iter().enumerate();
-    tables.map(|(id, rows)| write_table(folder, TableId(id), rows, conclusion)).collect()
+    tables.map(|(id, rows)| write_table(folder, TableId(id), rows, conclusion, ROWS_IN_A_GROUP)).collect()
 }
 
-fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Conclusion) -> Result<String> {
-    let (table, size) = (rows.table.clone(), conclusion.table_sizes[id.0]);
-    let (name, columns) = (table.name, table.columns.len());
+/// Gives a table's rows to its writer, in batches that are multiples of a group.
+type Emit<'a> = &'a mut dyn FnMut(&[&[Cell]]) -> io::Result<()>;
+
+/// Its groups have as few rows as may be, but no fewer than `least`. So the file depends on the rows alone.
+fn write_table(
+    folder: &Path,
+    id: TableId,
+    rows: SortedTable,
+    conclusion: &Conclusion,
+    least: u64,
+) -> Result<String> {
+    let (table, count) = (rows.table.clone(), conclusion.table_sizes[id.0].rows);
+    let file = folder.join(table.name).with_extension("parquet");
+    let group_for = |rows: u64| least.max(rows.div_ceil(MOST_GROUPS)) as usize;
+    let mut group = group_for(count);
+    let (mut recorded, mut written);
+    match conclusion.deferred.iter().find(|series| series.table == id) {
+        // Its rows are counted only as they are made, so one that turns out to be huge is written again.
+        Some(series) => loop {
+            let read = |emit: Emit| Ok(count + rows.read_series(series, group, emit)?);
+            (recorded, written) = write_file(&file, (id, &table), conclusion, group, read)?;
+            if std::mem::replace(&mut group, group_for(recorded)) == group {
+                break;
+            }
+        },
+        None => {
+            let read = |emit: Emit| rows.read(group, emit).map(|()| count);
+            (recorded, written) = write_file(&file, (id, &table), conclusion, group, read)?;
+        }
+    }
+    if written != recorded {
+        let why = format!("`{}` has {written} rows, but the run recorded {recorded}", table.name);
+        return Err(ParquetError::General(why));
+    }
+    Ok(file.file_name().unwrap_or_default().display().to_string())
+}
+
+/// Returns how many rows `read` says that there are, and how many have been written. Those past the last group are not.
+fn write_file(
+    path: &Path,
+    (id, table): (TableId, &Table),
+    conclusion: &Conclusion,
+    rows_in_a_group: usize,
+    read: impl FnOnce(Emit) -> io::Result<u64>,
+) -> Result<(u64, u64)> {
+    let (name, columns, size) = (table.name, table.columns.len(), conclusion.table_sizes[id.0]);
     if let Some(width) = size.wrong_width(columns) {
         return Err(ParquetError::General(format!(
             "the model recorded a row of {width} cells in `{name}`, which has {columns} columns"
@@ -78,9 +114,8 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             properties = properties.set_column_encoding(column.name.into(), Encoding::DELTA_BINARY_PACKED);
         }
     }
-    let file_name = Path::new(name).with_extension("parquet");
     let _slow = warn_if_file_is_slow(format!("the table `{name}` to be written"));
-    let file = warpsim_store::own::create(&folder.join(&file_name))?;
+    let file = warpsim_store::own::create(path)?;
     let mut writer =
         SerializedFileWriter::new(BufWriter::new(&file), schema.into(), properties.build().into())?;
     let (descriptions, properties) = (writer.schema_descr().columns().to_vec(), writer.properties().clone());
@@ -95,26 +130,20 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             .collect()
     };
     let mut write_groups = |rows: &[&[Cell]]| -> Result<()> {
-        for columns in rows.par_chunks(ROWS_IN_A_GROUP).map(encode_group).collect::<Result<Vec<_>>>()? {
+        let room = MOST_GROUPS as usize - writer.flushed_row_groups().len();
+        for columns in
+            rows.par_chunks(rows_in_a_group).take(room).map(encode_group).collect::<Result<Vec<_>>>()?
+        {
             let mut group = writer.next_row_group()?;
             columns.into_iter().try_for_each(|(pages, summary)| group.append_column(&pages, summary))?;
             group.close()?;
         }
         Ok(())
     };
-    let emit = |rows: &[&[Cell]]| Ok(write_groups(rows)?);
-    let recorded = match conclusion.deferred.iter().find(|series| series.table == id) {
-        Some(series) => size.rows + rows.read_series(series, ROWS_IN_A_GROUP, emit)?,
-        None => rows.read(ROWS_IN_A_GROUP, emit).map(|()| size.rows)?,
-    };
-    let written = writer.close()?.file_metadata().num_rows();
-    if written as u64 != recorded {
-        return Err(ParquetError::General(format!(
-            "`{name}` has {written} rows, but the run recorded {recorded}"
-        )));
-    }
+    let recorded = read(&mut |rows| Ok(write_groups(rows)?))?;
+    let written = writer.close()?.file_metadata().num_rows() as u64;
     warpsim_store::sync_and_close(file)?;
-    Ok(file_name.display().to_string())
+    Ok((recorded, written))
 }
 
 fn physical(kind: ColumnKind) -> Physical {
@@ -177,4 +206,64 @@ fn write_column<T: DataType>(
     }
     output.write_batch(&values, Some(&present), None)?;
     output.close()
+}
+
+#[cfg(test)]
+mod tests {
+    use parquet::file::reader::{FileReader, SerializedFileReader};
+    use parquet::record::RowAccessor;
+    use warpsim_model::{Column, Output, SeriesTable, Sum, Time};
+
+    use super::*;
+
+    /// With groups of one row, so many meet the limit that 2³² do otherwise.
+    const ROWS: u64 = 6 * MOST_GROUPS + 1;
+
+    fn assert_is_written_whole<S>(mut output: Output<S>, mut sorter: Sorter) {
+        sorter.add_rows(&output.take_rows()).unwrap();
+        let conclusion = Conclusion {
+            lps: 1,
+            totals: Default::default(),
+            summary: Default::default(),
+            last_rows: Default::default(),
+            table_sizes: vec![output.size(TableId(0))],
+            shares: Vec::new(),
+            deferred: output.take_deferred(),
+        };
+        let (folder, rows) = (tempfile::tempdir().unwrap(), sorter.finish().unwrap().remove(0));
+        let name = write_table(folder.path(), TableId(0), rows, &conclusion, 1).unwrap();
+        let file = SerializedFileReader::new(std::fs::File::open(folder.path().join(name)).unwrap()).unwrap();
+        assert_eq!(file.metadata().row_group(0).num_rows(), 7);
+        assert!(file.into_iter().map(|row| row.unwrap().get_long(0).unwrap() as u64).eq(0..ROWS));
+    }
+
+    fn sorter() -> Sorter {
+        Sorter::new(
+            vec![Table { name: "times", columns: vec![Column::integer("time")] }],
+            &std::env::temp_dir(),
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn a_table_with_more_rows_than_its_groups_could_hold_gets_larger_ones() {
+        let mut output = Output::<()>::default();
+        (0..ROWS).for_each(|time| output.record(TableId(0), &[Cell(time)]));
+        assert_is_written_whole(output, sorter());
+    }
+
+    #[test]
+    fn so_does_a_series_whose_rows_have_not_been_counted() {
+        let (mut output, mut sorter) = (Output::<SeriesTable<Sum, 0>>::default(), sorter());
+        for time in 0..ROWS {
+            *output.statistics.containing(Time(time), Time(1)) += time;
+            output.spill();
+        }
+        assert!(output.rows().cell_count() > 0, "no interval has left memory");
+        sorter.add_rows(&output.take_rows()).unwrap();
+        let mut output = output.totalled();
+        let convert = |start: Time, _, record: &mut dyn FnMut(&[Cell])| record(&[Cell(start.0)]);
+        output.record_series(output.statistics.clone(), convert);
+        assert_is_written_whole(output, sorter);
+    }
 }

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use warpsim_cluster::{Publication, PublicationWriter, Status, StatusEvent};
+use warpsim_cluster::{Status, StatusEvent};
+use warpsim_run_folder::{Publication, PublicationWriter};
 
 use super::protocol::HostMessage;
 use crate::claim::Claim;

@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::CheckpointId;
-use warpsim_cluster::{Error, Publication, say_if_slow};
+use warpsim_cluster::{Error, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::{Ending, HostId, timeouts};
+use warpsim_run_folder::Publication;
 use warpsim_store::held;
 use warpsim_transport::ALIAS_ADVICE;
 

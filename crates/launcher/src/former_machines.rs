@@ -12,12 +12,13 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
-    Folder, LOCK, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in,
-    saved_name, say_if_slow,
+    Folder, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in, saved_name,
+    say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, COPIES, HostId, timeouts};
-use warpsim_store::{Lock, own};
+use warpsim_run_folder::{LOCK, Lock};
+use warpsim_store::own;
 use warpsim_transport::Hosts;
 
 use super::Fleet;

@@ -11,11 +11,12 @@ use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
-    Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    saved_name, say_if_slow,
+    Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash, saved_name,
+    say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_run_folder::FolderLock;
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, note_launched, on_out_of_memory};
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;

@@ -83,10 +83,11 @@ use warpsim_cluster::{
 };
 use warpsim_command::{
     arguments, claim, directory, display, failure, host, launched_hosts, overwrite, overwrite_order, partial,
-    preemption, records, scenario, set_aside, slurm,
+    preemption, records, scenario, slurm,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
+use warpsim_run_folder::set_aside;
 use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
@@ -345,6 +346,7 @@ impl<'a> Launcher<'a> {
                 self.gathered.iter_mut().for_each(Gathered::note_progress);
             }
             config.processor_times.extend(std::mem::take(&mut self.processor_times));
+            warpsim_run_folder::known_loss().map_err(Error::other)?;
             self.ping_links();
             self.deal_leftovers();
             self.release_commit(Duration::ZERO);

@@ -167,7 +167,10 @@ impl Launcher<'_> {
     pub(super) fn release_commit(&mut self, wait: Duration) -> bool {
         let Some(time) = self.held_back.as_ref().map(CommitDelta::time) else { return true };
         let warn = |text: &str| self.display.warn(text);
-        let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
+        let is_recorded = match &mut self.recorder {
+            Some(recorder) => recorder.await_sync(time, wait, warn),
+            None => warpsim_run_folder::fence().is_ok(),
+        };
         if is_recorded {
             self.raise_floor();
         }

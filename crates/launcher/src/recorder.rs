@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{
-    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, note_removal, remembered_in, saved_name,
-    write_privately,
+    Folder, LauncherId, LaunchersMemory, Settings, last_recorded, remembered_in, saved_name,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
+use warpsim_run_folder::{fence, note_removal, write_privately};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
@@ -96,7 +96,9 @@ impl Recorder {
             if is_absent(&directory::secret(&out)) {
                 note_removal(&out).map_err(|error| error.to_string())?;
             }
+            fence().map_err(|error| error.to_string())?;
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
+            fence().map_err(|error| error.to_string())?;
             noted.extend(to_note.try_iter());
             memory.update(&noted, has_other_authority).map_err(|error| error.to_string())?;
             noted.clear();

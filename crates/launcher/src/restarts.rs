@@ -58,7 +58,8 @@ impl Launcher<'_> {
             if self.preemption.wants_checkpoint() {
                 supervisor.hurry();
             }
-            if supervisor.is_due() {
+            // Local hosts work under their launcher's lock.
+            if supervisor.is_due() && !(self.fleet.is_local() && warpsim_run_folder::fence().is_err()) {
                 let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
                 let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();

@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use warpsim_cluster::{Publication, Source, Status, StatusEvent};
+use warpsim_cluster::{Source, Status, StatusEvent};
 use warpsim_recovery::Announcement;
+use warpsim_run_folder::Publication;
 
 use super::protocol::{self, HostMessage};
 

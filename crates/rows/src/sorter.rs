@@ -109,7 +109,7 @@ impl SortedTable {
 
     /// The same for the table of a series whose intervals were stored. Returns how many rows they have made.
     pub fn read_series(
-        self,
+        &self,
         series: &DeferredRows,
         unit: usize,
         emit: impl FnMut(&[&[Cell]]) -> io::Result<()>,

@@ -5,12 +5,12 @@ use std::fs;
 use procfs_core::process::MountInfo;
 
 /// There are none if the table can't be read.
-pub(crate) fn read() -> Vec<MountInfo> {
+pub fn read() -> Vec<MountInfo> {
     parse(&String::from_utf8_lossy(&fs::read("/proc/self/mountinfo").unwrap_or_default()))
 }
 
 /// A line that can't be parsed does not hide the others.
-pub(crate) fn parse(table: &str) -> Vec<MountInfo> {
+pub fn parse(table: &str) -> Vec<MountInfo> {
     let with_spaces = |mount: MountInfo| MountInfo {
         mount_point: mount.mount_point.to_string_lossy().replace("\\040", " ").into(),
         ..mount

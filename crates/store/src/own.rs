@@ -198,7 +198,7 @@ pub fn has_lost_name(file: &File, path: &Path) -> bool {
 }
 
 /// Opens a file that is there to be locked. Whoever can read a file can get in the way of its lock, so only its owner may.
-pub(crate) fn lock_file(path: &Path) -> io::Result<File> {
+pub fn lock_file(path: &Path) -> io::Result<File> {
     // A finished run may be on a disk that can only be read.
     let file = open_with(path, OFlags::RDWR | OFlags::CREATE, 0o600)
         .or_else(|error| if is_refusal(&error) { Err(error) } else { open(path).or(Err(error)) })?;

@@ -11,8 +11,8 @@ use std::{fs, thread};
 
 use rayon::prelude::*;
 use warpsim_model::Time;
+use warpsim_run_folder::Lock;
 use warpsim_runtime::{Job, Simulation};
-use warpsim_store::Lock;
 
 use super::child::{ChildRun, Run, TICK};
 use super::plan::Plan;

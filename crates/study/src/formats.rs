@@ -26,7 +26,7 @@ impl Table {
         let doing = format!("writing the table in {}", plan.out.display());
         // Of several processes, the last to write must also be the last to read.
         let _turn = loop {
-            match warpsim_store::Lock::try_take(&plan.out.join(".table"), true).while_(&doing)? {
+            match warpsim_run_folder::Lock::try_take(&plan.out.join(".table"), true).while_(&doing)? {
                 Some(turn) => break turn,
                 None => std::thread::sleep(TICK),
             }
@@ -48,7 +48,7 @@ impl Table {
         let contents =
             [csv(self).while_(doing)?, parquet(self).while_(doing)?, csv(&self.summary(plan)).while_(doing)?];
         if !warpsim_store::own::read(&plan.out.join(Self::FILES[0])).is_ok_and(|old| old == contents[0]) {
-            warpsim_cluster::Publication::withdraw_report(&plan.out);
+            warpsim_run_folder::Publication::withdraw_report(&plan.out);
         }
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::publish(&plan.out, name, contents)?;

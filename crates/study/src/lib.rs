@@ -58,13 +58,12 @@ use remote::{Dealer, Limits};
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
-use warpsim_cluster::{Publication, finish_publishing};
 use warpsim_command::{
     arguments, claim, directory, display, failure, host, kept_checkpoints, outcome, preemption, publish,
     run_names, scenario, slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
-use warpsim_store::Lock;
+use warpsim_run_folder::{Lock, finish_publishing};
 
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -100,7 +99,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
         cores: flags.workers.map_or_else(scheduler::cores, usize::from),
         memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
     };
-    let is_open = |&index: &usize| !Status::of(&plan.path(&plan.points[index])).is_final();
+    let is_open = |&index: &usize| !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final();
     let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
     // A large run that started last would leave most cores idle.
     waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
@@ -146,6 +145,7 @@ impl Sweep<'_> {
             self.preempt();
         }
         self.reap();
+        warpsim_run_folder::known_loss().while_("sweeping")?;
         if let Some(Err(failure)) = self.dealer.as_ref().map(Dealer::require_hosts) {
             // The table then has the runs that have finished.
             return Table::publish(self.plan).and(Err(failure));
@@ -243,17 +243,16 @@ impl Sweep<'_> {
     /// `left` runs were this process's to do, and are not over.
     fn conclude(self, left: usize) -> Result<(), Failure> {
         self.beginnings.remove_used();
-        let own = self.plan.points.iter().filter(|point| !point.is_of_another_release);
-        for run in
-            own.map(|point| self.plan.path(point)).filter(|run| Publication::look_in(run).unwrap_or(false))
-        {
-            finish_publishing(&run);
-        }
+        let runs = self.plan.points.iter().filter(|_| !self.plan.is_stored);
+        runs.for_each(|point| finish_publishing(&self.plan.path(point)));
         let table = Table::publish(self.plan)?;
         self.progress.conclude(&table);
         let of = |count: usize| format!("{count} of the {} runs", table.rows.len());
-        if let stored @ 1.. = self.plan.points.iter().filter(|point| point.is_of_another_release).count() {
-            display::warn(&format!("Another release of warpsim made {}. {MODELS_MAY_DIFFER}", of(stored)));
+        if self.plan.is_stored {
+            display::warn(&format!("Another release of warpsim made this sweep. {MODELS_MAY_DIFFER}"));
+            if let open @ 1.. = table.statuses.iter().filter(|status| !status.is_final()).count() {
+                return Err(Failure::Other(miette!("that release did not finish {}", of(open))));
+            }
         }
         let unfinished = table.statuses.iter().filter(|status| matches!(status, Status::Unfinished)).count();
         if left == 0 && unfinished > 0 {

@@ -1,13 +1,14 @@
 //! A sweep's runs: every combination, validated, and the folder of each.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
-use warpsim_cluster::{Error, RECEIPTS, REPORT};
+use warpsim_cluster::Error;
+use warpsim_run_folder::{RECEIPTS, REPORT, fence};
 use warpsim_store::{held, own};
 
 use super::axis::{Axis, MOST_RUNS, combinations};
@@ -15,7 +16,7 @@ use super::designs::{self, Designs};
 use super::flags::Flags;
 use super::inputs::Inputs;
 use super::point::{Point, RUNS};
-use super::stored_sweep::{StoredSweep, stored_runs};
+use super::stored_sweep::StoredSweep;
 use super::validation;
 use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
@@ -40,7 +41,7 @@ pub(super) struct Plan {
     /// Whether the first key's values are the names of designs.
     pub has_designs: bool,
     pub points: Vec<Point>,
-    /// Whether another release has finished just this sweep in the folder, so that nothing is to be written.
+    /// Whether another release has made just this sweep in the folder, so that nothing is to be written.
     pub is_stored: bool,
 }
 
@@ -77,8 +78,8 @@ impl Plan {
             flags.source.with(varied)
         };
         // This release may refuse what another has run.
-        if let Some(sweep) = StoredSweep::find(&plan.out)?.filter(StoredSweep::is_of_another_release) {
-            let mut stored = stored_runs(&plan.out, (&flags.source, models), |_| true);
+        if let Some(sweep) = StoredSweep::find(&plan.out) {
+            let mut stored = sweep.runs(&flags.source, models);
             let points = combinations(&axes).into_iter().map(|values| {
                 let source = source_of(&values);
                 let folder = stored.remove(&Values::of_source(&source, models)?)?;
@@ -105,7 +106,6 @@ impl Plan {
                 point.folder = folder;
             }
         }
-        plan.adopt_stored_runs(&flags.source, models);
         validation::print_warnings(&plan.points);
         Ok(plan)
     }
@@ -133,19 +133,6 @@ impl Plan {
             .collect()
     }
 
-    /// Takes over the runs that the folder's manifest lists and another release has finished.
-    fn adopt_stored_runs(&mut self, source: &Source, models: &[ModelKind]) {
-        let own = HashSet::<&Path>::from_iter(self.points.iter().map(|point| &*point.folder));
-        let mut stored = stored_runs(&self.out, (source, models), |folder| !own.contains(folder));
-        for point in &mut self.points {
-            if !stored.is_empty()
-                && let Some(folder) = Values::of_job(&point.job, models).and_then(|it| stored.remove(&it))
-            {
-                (point.folder, point.is_of_another_release) = (folder, true);
-            }
-        }
-    }
-
     /// Makes the folder this sweep's, unless it is another's. From then on it is used by the path that it is held by.
     pub fn claim(mut self) -> Result<Self, Failure> {
         self.require_folders()?;
@@ -153,15 +140,12 @@ impl Plan {
             return Ok(self);
         }
         self.out = directory::hold(&self.out)?;
-        if let Some(stored) = StoredSweep::find(&self.out)? {
-            stored.make_way_for(&self.keys, &self.points)?;
-        }
         self.list_runs(true).map(|()| self)
     }
 
-    /// Fails if the folder has been moved.
+    /// Fails if the folder has been moved, or another process has taken over from this one.
     pub fn confirm(&self) -> Result<(), Failure> {
-        Ok(held::confirm(&self.out).map_err(Error::of_lost_folder)?)
+        Ok(fence().and_then(|()| held::confirm(&self.out)).map_err(Error::of_lost_folder)?)
     }
 
     fn require_folders(&self) -> Result<(), Failure> {
@@ -249,6 +233,11 @@ impl Plan {
                     format!(
                         "a sweep that has no {RECEIPTS}, so it is older than warpsim 0.1.0 or was copied without them"
                     )
+                }
+                _ if earlier["release"] != RELEASE && !self.is_stored => {
+                    "what another release of warpsim made by another command, or did not finish. It stays as it is, and \
+                     `warpsim report` opens it"
+                        .to_owned()
                 }
                 outcome => return outcome,
             },

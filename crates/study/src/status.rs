@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use serde_json::Value;
-use warpsim_cluster::{is_written, withdraw_output};
-use warpsim_store::{Lock, held, own, unless_absent};
+use warpsim_run_folder::{Lock, is_written, withdraw_output};
+use warpsim_store::{held, own, unless_absent};
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;

@@ -35,7 +35,7 @@ impl Study {
     pub fn conclude(&self, answer: Value, finding: &str) -> Result<(), Failure> {
         // An earlier search's answer stays until now, and must not be beside this one's tables.
         self.plan.confirm()?;
-        warpsim_cluster::withdraw_output(&self.plan.out, FILE).while_("removing the earlier answer")?;
+        warpsim_run_folder::withdraw_output(&self.plan.out, FILE).while_("removing the earlier answer")?;
         self.plan.publish()?;
         if Table::publish(&self.plan)?.count("failed") > 0 {
             return Err(Failure::Other(miette!("some runs' files can't be read; run again to retry")));

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 
-use warpsim_cluster::write_once;
+use warpsim_run_folder::write_once;
 
 use crate::display;
 use crate::failure::{Failure, While};

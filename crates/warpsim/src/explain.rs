@@ -8,12 +8,12 @@ use clap::Args;
 use miette::miette;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use warpsim_cluster::{withdraw_output, write_output};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{OnProgress, PastEvent};
 use warpsim_model::Time;
 #[cfg(feature = "network")]
 use warpsim_network::Network;
+use warpsim_run_folder::{withdraw_output, write_output};
 use warpsim_runtime::{Job, Progress, Simulation};
 
 use crate::display::{self, Display};

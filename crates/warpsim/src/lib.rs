@@ -35,7 +35,7 @@ use scenario::Scenario;
 use warpsim_command::{
     arguments, claim, directory, display, failure, forecast, host, kept_checkpoints, outcome, outlet,
     overwrite, overwrite_order, partial, preemption, publish, records, run_names, scenario, service_url,
-    set_aside, slurm, tables, upgrade, what_if,
+    slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
 use warpsim_model::Bytes;

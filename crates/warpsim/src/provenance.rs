@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use miette::miette;
 use serde_json::Value;
-use warpsim_cluster::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
+use warpsim_run_folder::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
 use warpsim_store::own;
 
 use crate::directory::{self, EXPLANATIONS, JOB, SWEEP, TABLES};

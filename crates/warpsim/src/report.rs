@@ -10,8 +10,8 @@ use miette::miette;
 use rustix::fs::{Access, Mode, access};
 use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
-use warpsim_cluster::{REPORT, report_page};
 use warpsim_report::{Snapshot, Study};
+use warpsim_run_folder::{REPORT, report_page};
 use warpsim_runtime::{Job, Simulation};
 
 use crate::arguments::default_handler_limit;

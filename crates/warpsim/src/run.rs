@@ -5,9 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
+use warpsim_cluster::{Folder, Place, Settings, refuse_removed_run};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
+use warpsim_run_folder::{Publication, in_launchers_way, set_aside};
 use warpsim_runtime::Job;
 
 use crate::arguments::{self, HostsFlag};
@@ -21,7 +22,7 @@ use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, overwrite, records, retry, sequential, set_aside, tiny_run, upgrade};
+use crate::{directory, host, overwrite, records, retry, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     // A sequential run catches them only once it has work to save.
@@ -196,7 +197,7 @@ impl<'a> Start<'a> {
         // A what-if that has begun can do without its parent.
         let parent = parent
             .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-        if let Some(file) = Folder::in_launchers_way(&out).filter(|_| !exclusive) {
+        if let Some(file) = in_launchers_way(&out).filter(|_| !exclusive) {
             return Err(directory::occupied(
                 &out,
                 &format!("{}, which warpsim did not write", file.display()),

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{
-    Folder, FolderLock, SequentialServices, Status, admit_start, may_lack_a_commit, remember_commit,
-};
+use warpsim_cluster::{Folder, SequentialServices, Status, admit_start, may_lack_a_commit, remember_commit};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
+use warpsim_run_folder::FolderLock;
 use warpsim_runtime::{ProcessFailure, Progress, Replay, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
@@ -159,6 +158,7 @@ pub(crate) fn run(
                     *checkpoints = writer_with(&mut rows)?;
                 }
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
+                claim.confirm()?;
                 if stop >= floor {
                     Folder::note_no_store(&out);
                 }

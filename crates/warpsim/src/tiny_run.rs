@@ -4,12 +4,12 @@
 use std::time::{Duration, Instant};
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use warpsim_cluster::FolderLock;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Optimism;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
+use warpsim_run_folder::FolderLock;
 use warpsim_runtime::Simulation;
 use warpsim_store::is_absent;
 

@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
+use warpsim_run_folder::{rename, write_and_place};
 use warpsim_store::{Store, own};
 
 use crate::Folder;
-use crate::publishing::drafts::write_and_place;
 
 const FILE: &str = "run-id";
 
@@ -92,7 +92,7 @@ impl LauncherId {
         let mut unused = Some(marker.clone());
         let place = |draft: &Path, file: &Path| {
             let former = own::read_to_string(file).ok().and_then(|text| marker_of(&folder, &text));
-            fs::rename(draft, file).map(|()| unused = former)
+            rename(draft, file).map(|()| unused = former)
         };
         let written = write_and_place(&folder, FILE, fill, place);
         _ = unused.map(fs::remove_dir);

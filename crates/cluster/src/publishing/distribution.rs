@@ -17,7 +17,6 @@ use warpsim_store::is_absent;
 use crate::context::{Context, Event, offload};
 use crate::net::bulk::{self, Request};
 use crate::publishing::keepers::Verdict;
-use crate::publishing::manifest::Changed;
 use crate::publishing::transfer::{self, Failure, cannot_hand_on};
 use crate::storage::hangs;
 use crate::{Completion, Error, Folder, Publication, PublicationWriter, Status};
@@ -84,11 +83,7 @@ fn set_changed_files_aside(context: &Context) -> Option<()> {
     let is_hosts_own =
         context.has_launcher && context.hands_on_files && is_absent(&Folder::launchers_secret(out));
     while is_hosts_own && Publication::is_in(out) && (context.confirm_claim)().is_ok() {
-        let Changed(path) = Publication::read(out).err()?.downcast().ok()?;
-        let name = Path::new(&path).file_name()?.display();
-        let aside =
-            (1..100).map(|count| format!("changed-{count}-{name}")).find(|it| is_absent(&out.join(it)))?;
-        std::fs::rename(out.join(&path), out.join(&aside)).ok()?;
+        let (path, aside) = Publication::set_changed_file_aside(out)?;
         context.notice(format!(
             "{}: its {path} had changed, so it is now {aside}, and is written again",
             context.me
@@ -263,5 +258,31 @@ async fn await_verdict(context: &Context, keeper: HostId) -> Option<Verdict> {
         if let Some(verdict) = timeout(timeouts::TABLE_CHUNK, link.receive_value()).await.ok()?.ok()? {
             return Some(verdict);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use warpsim_run_folder::{Draft, JOB};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_others_rely_on_is_checked_where_no_receipt_reaches() {
+        let out = tempfile::tempdir().unwrap();
+        std::fs::write(out.path().join(JOB), "{}").unwrap();
+        let mut draft = Draft::for_verdict(out.path()).unwrap();
+        std::fs::write(draft.tables().unwrap().join("a.parquet"), vec![0; 17 << 20]).unwrap();
+        draft.add_table("a.parquet").unwrap();
+        ["summary.txt", "run.json", "result.json"].iter().for_each(|name| draft.write(name, b"{}").unwrap());
+        draft.publish().unwrap();
+        assert!(own_copy(out.path(), true).unwrap().is_ok());
+        warpsim_store::own::overwrite(&out.path().join("tables/a.parquet"))
+            .unwrap()
+            .write_all(b"rot")
+            .unwrap();
+        assert!(own_copy(out.path(), true).unwrap().is_err());
     }
 }

@@ -15,7 +15,7 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,11 +24,12 @@ use std::{fs, io};
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
+use warpsim_run_folder::names::{HOSTS, INODE, LAUNCHER, LOCK};
+use warpsim_run_folder::{Lock, host_folders, is_remade_past, remove_socket};
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, Store, disks_under, entries_of, is_absent, own};
+use warpsim_store::{Store, disks_under, entries_of, is_absent, own};
 
 use crate::run_folder::log_file::{LOG, LogFile};
-use crate::run_folder::removal::{INODE, LOCK};
 use crate::{Completion, Error, FolderLock, Place, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
@@ -63,15 +64,29 @@ pub fn lock(folder: &Path, exclusive: bool) -> Result<Lock, Error> {
     }
 }
 
+/// Refuses an `until` that a run has passed since its folder was removed under it. Its last commit is at `floor`.
+pub fn refuse_removed_run(out: &Path, until: Option<Time>, floor: Time) -> Result<(), Error> {
+    let Some(until) = until else { return Ok(()) };
+    match is_remade_past(out, until, floor) {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(Error::BadInput(format!(
+            "{} was removed or wiped under a run, which went on there and is past --until {until}. To start afresh, \
+             give --out another folder",
+            out.display()
+        ))),
+        Err(error) => Err(Error::Other(format!("can't look into {}: {error}", out.display()))),
+    }
+}
+
 impl Folder {
     /// Where a host's folder is.
     pub fn of(out: &Path, host: HostId) -> PathBuf {
-        out.join("hosts").join(host.0.to_string())
+        out.join(HOSTS).join(host.0.to_string())
     }
 
     /// Where a launcher keeps the run's secret, and its record of the commits that it has announced.
     pub fn of_launcher(out: &Path) -> PathBuf {
-        out.join("launcher")
+        out.join(LAUNCHER)
     }
 
     /// The file of that secret.
@@ -81,11 +96,7 @@ impl Folder {
 
     /// The hosts' folders that can be seen from here.
     pub fn all(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
-        Ok(entries_of(&out.join("hosts"))?
-            .into_iter()
-            .filter(|entry| !entry.file_type().is_ok_and(|kind| !kind.is_dir()))
-            .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
-            .collect())
+        host_folders(out)
     }
 
     /// Whether a folder that is named like a host's has files that a host would write over, and no checkpoints' folder to
@@ -110,7 +121,7 @@ impl Folder {
     pub fn make(out: &Path, host: HostId) -> Result<PathBuf, Error> {
         let path = Self::of(out, host);
         let make = || {
-            own::make(&out.join("hosts"))?;
+            own::make(&out.join(HOSTS))?;
             own::require(&path, 0)?;
             own::make(&path)?;
             own::require(&path, STORE_LEVELS)?;
@@ -241,16 +252,7 @@ impl Folder {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         own::require(path, 0)?;
         own::open_folder(path)?.set_permissions(fs::Permissions::from_mode(0o700))?;
-        Self::remove_socket(path)
-    }
-
-    pub(crate) fn remove_socket(folder: &Path) -> io::Result<()> {
-        own::require(folder, 0)?;
-        let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
-        entries_of(folder)?
-            .into_iter()
-            .filter(is_socket)
-            .try_for_each(|socket| fs::remove_file(socket.path()))
+        remove_socket(path)
     }
 
     /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,

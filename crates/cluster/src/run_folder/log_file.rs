@@ -1,13 +1,12 @@
 //! A host's log. It is the one file of a host's that grows, and a backup of hard links must not grow with it.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use warpsim_run_folder::{rename, write_and_place};
 use warpsim_store::own;
-
-use crate::publishing::drafts::write_and_place;
 
 pub(crate) const LOG: &str = "log";
 
@@ -29,7 +28,7 @@ impl LogFile {
             let mut copy = None;
             let place = |draft: &Path, path: &Path| {
                 let opened = own::append(draft)?;
-                fs::rename(draft, path).map(|()| copy = Some(opened))
+                rename(draft, path).map(|()| copy = Some(opened))
             };
             let placed = write_and_place(&self.folder, LOG, fill, place);
             copy.into_iter().for_each(|copy| self.file = copy);
@@ -52,6 +51,8 @@ impl Write for LogFile {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -1,8 +1,4 @@
-//! A run's folder and its hosts' folders: making and locking them, and noticing their removal.
+//! A host's part of a run's folder.
 
-pub(crate) mod clearing;
 pub(crate) mod folder;
-pub(crate) mod folder_lock;
-pub mod job_file;
 pub(crate) mod log_file;
-pub(crate) mod removal;

@@ -101,9 +101,9 @@ pub(crate) async fn serve(
                 }
                 let (written, id) =
                     (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
-                Some(
-                    written.map_or_else(|failure| Input::Failed(id.epoch, failure), |()| Input::Recorded(id)),
-                )
+                let answer =
+                    written.map_or_else(|failure| Input::Failed(id.epoch, failure), |()| Input::Recorded(id));
+                context.keeps_folder().await.then_some(answer)
             }
             (Action::Prune(retention), _) => {
                 let pruned = prune(context, store, &retention).await;

@@ -4,7 +4,8 @@
 use std::path::PathBuf;
 
 use warpsim_recovery::Plan;
-use warpsim_store::{Lock, Store, own};
+use warpsim_run_folder::Lock;
+use warpsim_store::{Store, own};
 
 use crate::context::{Context, offload};
 use crate::run_folder::folder::STORE_LEVELS;

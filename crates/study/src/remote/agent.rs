@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use serde_bytes::ByteBuf;
-use warpsim_cluster::{Error, LOCK, Publication, build_hash, write_atomically};
+use warpsim_cluster::{Error, build_hash};
+use warpsim_run_folder::{LOCK, Publication, write_atomically};
 use warpsim_runtime::{Job, start_thread};
 use warpsim_store::{entries_of, own};
 

@@ -4,10 +4,10 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use warpsim_cluster::{Publication, PublicationWriter};
+use warpsim_run_folder::{Publication, PublicationWriter};
 
 use super::protocol::Ending;
-use crate::directory::{self, JOB, LOG_HEADING, PARTIAL};
+use crate::directory::{self, LOG_HEADING, PARTIAL};
 use crate::failure::{Failure, While};
 
 /// The files that are arriving, or why they can't be written.
@@ -41,7 +41,7 @@ impl Download {
                 .while_(&doing)?
                 .and_then(PublicationWriter::finish)
                 .while_(&doing),
-            Ending::Reached(partial) => directory::publish_after(&[JOB], folder, PARTIAL, partial),
+            Ending::Reached(partial) => directory::publish_for_run(folder, PARTIAL, partial),
             Ending::Stopped | Ending::Failed(_) => Ok(()),
         }
     }

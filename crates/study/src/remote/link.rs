@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use warpsim_cluster::{Publication, build_hash};
+use warpsim_cluster::build_hash;
 use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
+use warpsim_run_folder::Publication;
 
 use super::download::Download;
 use super::protocol::{AGENT_COMMAND, BEAT, Ending, Files, Order, Report};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_cluster::Publication;
+use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
 
 use crate::child::ChildProgress;

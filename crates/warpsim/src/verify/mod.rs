@@ -9,9 +9,9 @@ mod windows;
 use std::thread;
 
 use miette::miette;
-use warpsim_cluster::Publication;
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
+use warpsim_run_folder::Publication;
 use warpsim_runtime::Progress;
 
 use self::comparison::{compare_diagnostic, compare_result, compare_totals};

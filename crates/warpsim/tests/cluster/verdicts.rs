@@ -186,7 +186,7 @@ fn a_folder_never_holds_both_a_result_and_a_diagnostic() {
     for (bug, stale) in [("two-plans", "diagnostic.json"), ("too-fast", "result.json")] {
         let race = Race::new(bug);
         let (expected, _) = race.run(SEQUENTIAL);
-        warpsim_cluster::write_output(race.out.path(), stale, b"{}").unwrap();
+        warpsim_run_folder::write_output(race.out.path(), stale, b"{}").unwrap();
         assert_eq!(race.run(SEQUENTIAL).0, expected);
     }
 }

@@ -67,7 +67,7 @@ fn a_sweep_of_an_earlier_release_keeps_every_cell_of_its_tables() {
     let desk = desk();
     let tables = || ["sweep/results.csv", "sweep/summary.csv"].map(|file| rows(&desk, file)).concat();
     let (before, runs) = (tables(), desk.files("sweep/runs"));
-    desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "Another release of warpsim made 2 of the 2 runs");
+    desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "Another release of warpsim made this sweep");
     assert_eq!(tables().len(), before.len());
     for (old, new) in before.iter().zip(tables()) {
         old.iter().for_each(|(column, cell)| assert_eq!(new.get(column), Some(cell), "{column}"));
@@ -89,20 +89,6 @@ fn a_search_of_an_earlier_release_gives_its_stored_answer_and_stays_untouched() 
     assert_eq!(answer["curve"], desk.json("search/saturation.json")["curve"]);
     desk.call(&format!("{SEARCH} --set seed=2")).ends_with(2, "another folder");
     assert!(desk.files("search") == before);
-}
-
-#[test]
-fn runs_that_are_added_to_a_sweep_of_an_earlier_release_are_marked_and_not_pooled_with_it() {
-    let desk = desk();
-    let sweep = desk.call(&format!("{SWEEP} --seeds 3")).ends_with(0, "made 2 of the 3 runs");
-    assert!(sweep.stdout.contains("of 0.1.0"), "{}", sweep.stdout);
-    let column =
-        |file, name: &str| Vec::from_iter(rows(&desk, file).into_iter().map(|row| row[name].clone()));
-    let added = format!("sweep/{}", column("sweep/results.csv", "folder")[2]);
-    let version = desk.json(&format!("{added}/job.json"))["version"].clone();
-    assert_eq!(desk.json(&format!("{added}/result.json"))["model_version"], version);
-    assert_eq!(column("sweep/results.csv", "model_version"), ["", "", &version.to_string()]);
-    assert_eq!(column("sweep/summary.csv", "seeds"), ["2", "1"]);
 }
 
 #[test]
@@ -168,17 +154,6 @@ fn stored_runs_open_though_their_files_are_now_read_otherwise_or_refused() {
 }
 
 #[test]
-fn the_tables_of_an_earlier_release_lose_no_row_and_are_copied_before_they_gain_one() {
-    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
-        look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 1", "sweep")
-            .ends_with(2, "another folder");
-        desk.shell("cp -r sweep before");
-        desk.call(&format!("{SWEEP} --seeds 3")).ends_with(0, "made 2 of the 3 runs");
-        desk.shell("for it in results.csv results.parquet summary.csv; do cmp before/$it sweep/earlier-tables-*/$it; done");
-    }
-}
-
-#[test]
 fn overwriting_spares_a_launched_run_of_an_earlier_release_that_may_be_going_on() {
     // The first is all that 0.1.0 leaves, and 0.2.0 leaves the second empty.
     for sign in ["stopped/launcher/secret", "stopped/launcher/launched"] {
@@ -188,59 +163,6 @@ fn overwriting_spares_a_launched_run_of_an_earlier_release_that_may_be_going_on(
         look(&desk, "run design.toml --overwrite", "stopped").ends_with(2, "may still be at work");
         desk.shell(&format!("rm {sign}"));
         desk.run("--workers 1 --overwrite --out stopped");
-    }
-}
-
-#[test]
-fn a_key_can_be_added_to_a_sweep_of_an_earlier_release() {
-    let desk = desk_of("0.2.0");
-    desk.shell("cp sweep/results.csv before");
-    desk.call(&format!("{SWEEP} --seeds 2 --vary routing.kind=minimal,spray")).ends_with(0, "");
-    desk.shell("cmp before sweep/earlier-tables-*/results.csv");
-}
-
-#[test]
-fn a_sweep_of_an_earlier_release_loses_no_row_as_it_gains_a_key() {
-    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
-        for fewer in ["traffic.0.load=0.2 --seeds 1", "traffic.0.load=0.3 --seeds 2"] {
-            look(
-                &desk,
-                &format!("sweep design.toml --vary routing.kind=minimal,spray --vary {fewer}"),
-                "sweep",
-            )
-            .ends_with(2, "another folder");
-        }
-    }
-}
-
-#[test]
-fn a_stored_run_that_met_a_bug_keeps_its_models_version_when_seeds_are_added() {
-    let desk = desk_of("0.2.0");
-    desk.call("sweep bug.toml --seeds 2 --workers 1 --out bug-sweep");
-    let versions = Vec::from_iter(
-        rows(&desk, "bug-sweep/results.csv").into_iter().map(|row| row["model_version"].clone()),
-    );
-    assert!(versions[0] == "29" && versions[1] != "29", "{versions:?}");
-}
-
-#[test]
-fn a_sweep_of_an_earlier_release_loses_no_row_after_it_has_gained_one() {
-    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
-        desk.call(&format!("{SWEEP} --seeds 3")).ends_with(0, "made 2 of the 3 runs");
-        look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 1", "sweep")
-            .ends_with(2, "another folder");
-        desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "made 2 of the 2 runs");
-    }
-}
-
-#[test]
-fn the_other_tables_of_an_earlier_release_are_guarded_though_one_has_been_moved() {
-    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
-        desk.shell("mv sweep/results.csv .; cp sweep/results.parquet .");
-        look(&desk, "sweep design.toml --vary traffic.0.load=0.3 --seeds 2", "sweep")
-            .ends_with(2, "another folder");
-        desk.call(&format!("{SWEEP} --seeds 2")).ends_with(0, "made 2 of the 2 runs");
-        desk.shell("cmp results.parquet sweep/earlier-tables-*/results.parquet");
     }
 }
 
@@ -259,18 +181,6 @@ fn a_host_that_kept_no_files_of_an_earlier_releases_run_says_where_they_are() {
     let shown =
         look(&desk, "host design.toml --hosts hosts.txt --index 1", "bare").ends_with(0, "Another release");
     assert!(shown.stdout.contains("on host 0 (127.0.0.1)"), "{}", shown.stdout);
-}
-
-#[test]
-fn a_sweep_that_was_stored_without_seeds_keeps_its_rows_as_those_of_the_first_seed() {
-    const UNSEEDED: &str = "sweep design.toml --vary traffic.0.load=0.2 --workers 1 --out unseeded-sweep";
-    let desk = desk_of("0.2.0");
-    let stored = rows(&desk, "unseeded-sweep/results.csv").remove(0);
-    for (seeds, words) in [("--seeds 2", "made 1 of the 2 runs"), ("", "made 1 of the 1 runs")] {
-        desk.call(&format!("{UNSEEDED} {seeds}")).ends_with(0, words);
-        let first = rows(&desk, "unseeded-sweep/results.csv").remove(0);
-        stored.iter().for_each(|(column, cell)| assert_eq!(first.get(column), Some(cell), "{column}"));
-    }
 }
 
 /// This release refuses `traces.toml`, so no job of its own can be compared with that run's.
@@ -294,6 +204,48 @@ fn a_stored_result_opens_again_after_an_overwrite_was_killed_at_any_rename() {
 }
 
 #[test]
-fn a_stored_row_is_guarded_though_its_outcome_is_unfinished() {
-    look(&desk_of("0.2.0"), "sweep unmatched.toml --seeds 1", "unmatched-sweep").ends_with(2, "is not among");
+fn a_sweep_of_an_earlier_release_neither_gains_nor_loses_a_row() {
+    for desk in ["0.1.0", "0.2.0"].map(desk_of) {
+        for _table_is_moved in 0..2 {
+            for varied in [
+                "traffic.0.load=0.2 --seeds 1",
+                "traffic.0.load=0.2 --seeds 3",
+                "traffic.0.load=0.3 --seeds 2",
+                "traffic.0.load=0.2 --seeds 2 --vary routing.kind=minimal,spray",
+            ] {
+                look(&desk, &format!("sweep design.toml --vary {varied}"), "sweep")
+                    .ends_with(2, "another release");
+            }
+            look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 2", "sweep")
+                .ends_with(0, "Another release");
+            desk.shell("rm -f sweep/results.csv");
+        }
+    }
+}
+
+#[test]
+fn a_stored_sweep_opens_with_its_own_rows_whatever_became_of_its_runs() {
+    let desk = desk_of("0.2.0");
+    for (command, out, status) in [
+        ("sweep design.toml --vary traffic.0.load=0.2", "unseeded-sweep", 0),
+        ("sweep bug.toml --seeds 1", "bug-sweep", 3),
+    ] {
+        let opened = look(&desk, &format!("{command} --json"), out).ends_with(status, "Another release");
+        let shown = &crate::desk::lines_of("table", &opened.stdout)[0]["rows"][0];
+        let stored = rows(&desk, &format!("{out}/results.csv")).remove(0);
+        assert_eq!([&shown["folder"], &shown["status"]], [&stored["folder"], &stored["status"]]);
+        assert!(status == 0 || shown["model_version"] == 29, "{shown}");
+    }
+    look(&desk, "sweep unmatched.toml --seeds 1", "unmatched-sweep").ends_with(2, "another release");
+
+    desk.shell("rm sweep/results.csv $(ls sweep/runs/*/result.json | head -1)");
+    look(&desk, "sweep design.toml --vary traffic.0.load=0.2 --seeds 2", "sweep")
+        .ends_with(1, "did not finish 1 of the 2");
+}
+
+#[test]
+fn a_search_that_an_earlier_release_did_not_finish_stays_untouched() {
+    let desk = desk_of("0.2.0");
+    desk.shell("rm search/saturation.json");
+    look(&desk, "saturate design.toml --messages 400", "search").ends_with(2, "another release");
 }

@@ -36,7 +36,7 @@ fn outputs(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = desk.files("out");
     files.retain(|path, _| {
         !path.iter().any(|step| {
-            step == "hosts" || step == warpsim_cluster::RECEIPTS || step.to_string_lossy().starts_with('.')
+            step == "hosts" || step == warpsim_run_folder::RECEIPTS || step.to_string_lossy().starts_with('.')
         })
     });
     for (_, bytes) in files.iter_mut().filter(|(path, _)| path.ends_with("run.json")) {

@@ -8,7 +8,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use crate::desk::{Desk, WARPSIM};
 use crate::other_users::has_root;
 
-const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
+pub const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/refused_locks.c");
 
 #[test]
 fn a_run_that_may_lock_no_file_does_not_make_new_ones_for_ever() {
@@ -86,19 +86,11 @@ fn without_locks_a_run_in_another_container_is_refused_until_the_first_is_killed
 #[test]
 fn without_locks_a_paused_run_keeps_one_in_another_container_out_but_not_one_in_a_copy_of_hard_links() {
     if has_root() {
-        assert_refused_while_paused(&["--pid"]);
+        assert_refused_while_paused();
     }
 }
 
-/// Expected to fail: by its files alone, a paused run looks just like a killed one.
-#[test]
-#[should_panic(expected = "a second run has got in")]
-fn without_locks_a_paused_run_keeps_one_on_another_machine_out() {
-    assert!(has_root(), "without root it is assumed that a second run has got in");
-    assert_refused_while_paused(&["--pid", "--net"]);
-}
-
-fn assert_refused_while_paused(namespaces: &[&str]) {
+fn assert_refused_while_paused() {
     let desk = Desk::new();
     desk.shell(&format!("cc -shared -fPIC -DERROR=ENOLCK '{SOURCE}' -o refused-locks.so"));
     let start = |words: &[&str], flags: &str| {
@@ -106,7 +98,7 @@ fn assert_refused_while_paused(namespaces: &[&str]) {
         command.args(words).arg(WARPSIM).env("LD_PRELOAD", desk.path("refused-locks.so"));
         desk.spawn(command, &format!("run design.toml --json {flags}"))
     };
-    let container = [&["unshare", "--kill-child", "--mount-proc"], namespaces].concat();
+    let container = ["unshare", "--kill-child", "--mount-proc", "--pid"];
     desk.write("pause_file", "10us");
     let first = start(&[], "--workers 1 --out out --pause-file pause_file");
     first.await_line("started");

@@ -320,7 +320,7 @@ fn one_chance_verdict_at_a_light_load_does_not_set_the_limit() {
     let mut saturated = lightest.clone();
     saturated["saturated"] = true.into();
     let folder = workdir.path(&format!("out/{}", lightest["folder"].as_str().unwrap()));
-    warpsim_cluster::write_output(&folder, "probe.json", saturated.to_string().as_bytes()).unwrap();
+    warpsim_run_folder::write_output(&folder, "probe.json", saturated.to_string().as_bytes()).unwrap();
     expect(0, &workdir, "saturate", "--messages 100");
     let answer = json(&workdir, "saturation.json");
     let [low, high] = ["low", "high"].map(|bound| answer[bound].as_f64().unwrap());

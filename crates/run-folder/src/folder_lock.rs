@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use warpsim_store::{Lock, held, is_absent, own};
+use warpsim_store::{held, is_absent, own};
 
-use crate::{Error, LOCK, note_removal};
+use crate::{LOCK, Lock, fence, note_removal};
 
 /// A host's hold on its folder, or a sequential run's on the run's.
 pub struct FolderLock {
@@ -74,7 +74,7 @@ impl FolderLock {
 
     /// Readies the run's folder for a commit. If that was removed, it is marked and locked again, so that no other run takes
     /// the commit for its own. A lock that can't be had is this run's, or that of one which will stop this host.
-    pub(crate) fn retake(&self) -> io::Result<()> {
+    pub fn retake(&self) -> io::Result<()> {
         if !is_absent(&self.lock) {
             return Ok(());
         }
@@ -87,11 +87,11 @@ impl FolderLock {
 
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no
     /// launcher could ever reach a host that is left alone without one, to attach to it or to stop it.
-    pub fn confirm(&self) -> Result<(), Error> {
-        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
+    pub fn confirm(&self) -> io::Result<()> {
+        fence().and_then(|()| held::confirm(&self.out))?;
         // Root, or this user, may have let another put a folder of their own in its place.
         if let Some(refusal) = own::open_folder(&self.out).err().filter(own::is_refusal) {
-            return Err(Error::BadInput(refusal.to_string()));
+            return Err(refusal);
         }
         let why = match fs::metadata(&self.lock) {
             Ok(found)
@@ -105,6 +105,6 @@ impl FolderLock {
             }
             _ => return Ok(()),
         };
-        Err(Error::Other(format!("{} was removed, and {why}", self.lock.with_file_name("").display())))
+        Err(io::Error::other(format!("{} was removed, and {why}", self.lock.with_file_name("").display())))
     }
 }

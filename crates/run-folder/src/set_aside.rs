@@ -13,12 +13,14 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use warpsim_cluster::{FINAL_FILES, RECEIPTS, REPORT, report_page, withdraw_by, working_files, write_once};
 use warpsim_store::{entries_of, is_absent, own, unless_absent};
 
-use crate::directory::{self, HOSTS, JOB, LAUNCHER, TABLES};
-use crate::failure::Failure;
+use crate::clearing::working_files;
+use crate::names::{FINAL_FILES, HOSTS, JOB, LAUNCHER, RECEIPTS, REPORT, TABLES};
+use crate::receipts::withdraw_by;
+use crate::{removal, rename, report_page, write_atomically, write_once};
 
+/// The folder that holds them.
 pub const REPLACED: &str = "warpsim-replaced";
 const MOVING: &str = "warpsim-replaced/moving";
 const ORDER: &str = "order";
@@ -36,25 +38,27 @@ fn numbered(out: &Path, number: u64) -> PathBuf {
 }
 
 /// The runs that have been set aside, in that order.
-pub(crate) fn runs_in(out: &Path) -> Vec<PathBuf> {
+pub fn runs_in(out: &Path) -> Vec<PathBuf> {
     numbers_in(out).into_iter().map(|it| numbered(out, it)).filter(|run| run.join(JOB).exists()).collect()
 }
 
 /// Whether a move is under way, or was cut short.
-pub(crate) fn is_moving(out: &Path) -> bool {
+pub fn is_moving(out: &Path) -> bool {
     out.join(MOVING).is_dir()
 }
 
 /// Notes which launch's order has had the folder's run made anew.
-pub(crate) fn note_order(out: &Path, order: u64) {
-    _ = directory::write(&out.join(REPLACED), ORDER, order.to_string());
+pub fn note_order(out: &Path, order: u64) {
+    _ = write_atomically(&out.join(REPLACED), ORDER, order.to_string().as_bytes());
 }
 
+/// What was noted.
 pub fn order_in(out: &Path) -> Option<u64> {
     own::read_to_string(&out.join(REPLACED).join(ORDER)).ok()?.parse().ok()
 }
 
-pub(crate) fn forget_order(out: &Path) -> io::Result<()> {
+/// Removes that note.
+pub fn forget_order(out: &Path) -> io::Result<()> {
     let note = out.join(REPLACED).join(ORDER);
     if note.is_file() && own::require(&out.join(REPLACED), 0).is_ok() {
         unless_absent(fs::remove_file(note))?;
@@ -63,7 +67,7 @@ pub(crate) fn forget_order(out: &Path) -> io::Result<()> {
 }
 
 /// Sets the folder's run aside. The files that its user has added stay.
-pub(crate) fn move_out(out: &Path) -> io::Result<()> {
+pub fn move_out(out: &Path) -> io::Result<()> {
     let moving = out.join(MOVING);
     own::require(&out.join(REPLACED), 1)?;
     forget_order(out)?;
@@ -72,10 +76,10 @@ pub(crate) fn move_out(out: &Path) -> io::Result<()> {
         |file: PathBuf| move_over(&file, &moving.join(file.strip_prefix(out).expect("it is inside")), true);
     FINAL_FILES.iter().try_for_each(|name| withdraw_by(out, name, take))?;
     sync([&moving, out])?;
-    directory::outputs_of_run().iter().try_for_each(|name| withdraw_by(out, name, take))?;
-    let rest = [vec![out.join(REPORT)], working_files(out)?, directory::receipts_in(out)?];
+    removal::outputs_of_run().iter().try_for_each(|name| withdraw_by(out, name, take))?;
+    let rest = [vec![out.join(REPORT)], sorted(working_files(out)?), removal::receipts_in(out)?];
     rest.concat().into_iter().try_for_each(take)?;
-    directory::remove_drafts(out);
+    removal::remove_drafts(out);
     _ = [HOSTS, RECEIPTS].map(|name| fs::remove_dir(out.join(name)));
     sync([TABLES, HOSTS, RECEIPTS, ""].map(|name| moving.join(name)))?;
     take(out.join(JOB))?;
@@ -84,20 +88,20 @@ pub(crate) fn move_out(out: &Path) -> io::Result<()> {
 
 fn number_moved_files(out: &Path) -> io::Result<()> {
     let run = numbered(out, numbers_in(out).last().map_or(1, |last| last.saturating_add(1)));
-    fs::rename(out.join(MOVING), &run)?;
+    rename(&out.join(MOVING), &run)?;
     sync([&run, &out.join(REPLACED), out])
 }
 
 /// Returns a `run` that has been set aside to a folder that has none.
-pub(crate) fn move_back(out: &Path, run: &Path) -> io::Result<()> {
+pub fn move_back(out: &Path, run: &Path) -> io::Result<()> {
     forget_order(out)?;
-    fs::rename(run, out.join(MOVING))?;
+    rename(run, &out.join(MOVING))?;
     sync([out.join(REPLACED)])?;
     make_whole(out)
 }
 
 /// Gives the folder's run back what a move has taken. A file whose name its user has taken since stays aside.
-pub(crate) fn make_whole(out: &Path) -> io::Result<()> {
+pub fn make_whole(out: &Path) -> io::Result<()> {
     if !is_moving(out) {
         return Ok(());
     }
@@ -118,13 +122,13 @@ pub(crate) fn make_whole(out: &Path) -> io::Result<()> {
 }
 
 /// Removes the runs that have been set aside, but for what their user has added or edited there.
-pub(crate) fn remove_all(out: &Path) -> Result<(), Failure> {
+pub fn remove_all(out: &Path) -> io::Result<()> {
     for run in numbers_in(out).into_iter().map(|number| numbered(out, number)) {
         _ = report_page::withdraw_into(&run, out);
         // Hosts that share the folder may be removing it too.
-        directory::remove_files_of_run(&run)
+        removal::remove_files_of_run(&run)
             .or_else(|why| is_absent(&run.join(JOB)).then_some(()).ok_or(why))?;
-        directory::remove_run(&run);
+        removal::remove_run(&run);
     }
     _ = forget_order(out);
     _ = fs::remove_dir(out.join(REPLACED));
@@ -141,16 +145,16 @@ fn move_over(from: &Path, to: &Path, may_replace: bool) -> io::Result<()> {
     }
     if found.is_dir() {
         // Overlayfs renames no folder of a lower layer, and nothing renames a mount point.
-        if !is_absent(to) || fs::rename(from, to).is_err() {
+        if !is_absent(to) || rename(from, to).is_err() {
             own::require(to, 0).and_then(|()| own::make(to))?;
-            for entry in entries_of(from)? {
-                move_over(&entry.path(), &to.join(entry.file_name()), may_replace)?;
+            for name in sorted(entries_of(from)?.iter().map(|entry| entry.file_name().into()).collect()) {
+                move_over(&from.join(&name), &to.join(&name), may_replace)?;
             }
             sync([to])?;
             _ = fs::remove_dir(from);
         }
     } else if may_replace || is_absent(to) {
-        match fs::rename(from, to) {
+        match rename(from, to) {
             Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
                 if found.is_file() {
                     let copy = |copy: &mut File| io::copy(&mut own::open(from)?, copy).map(drop);
@@ -162,6 +166,12 @@ fn move_over(from: &Path, to: &Path, may_replace: bool) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// A lock's file then moves before its holder's note, whose absence beside it would mean that the lock was lost.
+fn sorted(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
+    paths.sort_unstable();
+    paths
 }
 
 /// Syncs those that are folders.

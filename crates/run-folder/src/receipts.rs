@@ -15,10 +15,9 @@ use blake3::{Hash, Hasher};
 use serde_json::{Map, Value};
 use warpsim_store::{entries_of, own, unless_absent};
 
-/// The folder that holds them. It is not hidden, so that `cp -r DIR/*` takes it along.
-pub const RECEIPTS: &str = "warpsim-receipts";
-/// Says whose a run's folder is.
-pub const JOB: &str = "job.json";
+use crate::names::{FINAL_FILES, JOB, PARTIAL, RECEIPTS};
+use crate::{fence, manifest, write_atomically};
+
 /// A table may be huge, and is known well enough by its length and its end, which has its index.
 pub(crate) const MOST_HASHED: u64 = 16 << 20;
 
@@ -27,10 +26,14 @@ fn receipt(out: &Path, name: &Path, contents: impl Read + Seek) -> io::Result<Pa
 }
 
 /// The name of an output's receipt.
-pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<String> {
+pub(crate) fn name_of(out: &Path, name: &Path, contents: impl Read + Seek) -> io::Result<String> {
+    name_under(unless_absent(own::open(&out.join(JOB)))?.as_ref(), name, contents)
+}
+
+fn name_under(job: Option<&File>, name: &Path, mut contents: impl Read + Seek) -> io::Result<String> {
     let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
     // Another job's receipts count for nothing, should they be copied here or left behind.
-    if let Some(job) = unless_absent(own::open(&out.join(JOB)))? {
+    if let Some(job) = job {
         hasher.update(hash_job(job)?.as_bytes());
     }
     contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
@@ -39,10 +42,12 @@ pub(crate) fn name_of(out: &Path, name: &Path, mut contents: impl Read + Seek) -
 }
 
 /// A hash of the values in a `job.json`, however it is laid out. It is part of stored receipts, so it must never change.
-pub(crate) fn hash_job(job: File) -> io::Result<Hash> {
-    hash_job_by(job, |job| match serde_json::from_reader(BufReader::new(job)) {
-        Err(error) if error.is_io() => Err(error.into()),
-        object => Ok(object.unwrap_or_default()),
+pub(crate) fn hash_job(mut job: &File) -> io::Result<Hash> {
+    hash_job_by(job.rewind().and_then(|()| job.try_clone())?, |job| {
+        match serde_json::from_reader(BufReader::new(job)) {
+            Err(error) if error.is_io() => Err(error.into()),
+            object => Ok(object.unwrap_or_default()),
+        }
     })
 }
 
@@ -82,13 +87,19 @@ fn hash_members(object: &Map<String, Value>, depth: u64) -> Vec<[u8; blake3::OUT
     members
 }
 
+/// The tables that were published with a verdict.
+pub(crate) fn tables_of(out: &Path, (name, contents): (&str, &[u8])) -> io::Result<Vec<manifest::Table>> {
+    manifest::read(out, &name_of(out, name.as_ref(), io::Cursor::new(contents))?, (name, contents))
+}
+
 /// Whether warpsim wrote these contents under this name.
 pub(crate) fn covers(out: &Path, name: &str, contents: impl Read + Seek) -> io::Result<bool> {
     receipt(out, name.as_ref(), contents)?.try_exists()
 }
 
-fn make_folder(out: &Path) -> io::Result<PathBuf> {
-    let folder = own::inside(out, RECEIPTS)?;
+/// It follows no link, and never makes `out` again.
+pub(crate) fn make_subfolder(out: &Path, name: &str) -> io::Result<PathBuf> {
+    let folder = own::inside(out, name)?;
     match fs::create_dir(&folder) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists && fs::metadata(&folder)?.is_dir() => {}
         made => made?,
@@ -98,34 +109,58 @@ fn make_folder(out: &Path) -> io::Result<PathBuf> {
 
 /// Leaves a receipt for the folder's job itself, so that a run which has no output yet [has receipts](has_receipts).
 pub fn note_claim(out: &Path) -> io::Result<()> {
-    make_folder(out)?;
+    make_subfolder(out, RECEIPTS)?;
     own::overwrite(&receipt(out, JOB.as_ref(), io::empty())?).map(drop)
 }
 
 /// Whether the folder has its job's receipts. A copy may have been made without them.
 pub fn has_receipts(out: &Path) -> io::Result<bool> {
     let is_claimed = covers(out, JOB, io::empty())?;
-    ["run.json", crate::PARTIAL]
-        .iter()
-        .try_fold(is_claimed, |has_any, name| Ok(has_any || is_written(out, name)?))
+    ["run.json", PARTIAL].iter().try_fold(is_claimed, |has_any, name| Ok(has_any || is_written(out, name)?))
 }
 
-/// Syncs the receipts of outputs that are about to get these names.
-pub(crate) fn issue(
-    out: &Path,
-    outputs: impl IntoIterator<Item = (PathBuf, impl Read + Seek)>,
-) -> io::Result<()> {
-    let folder = make_folder(out)?;
-    // All are empty, so they are names of one file where that can be, which is then made and synced only once.
-    let mut files = Vec::<(PathBuf, File)>::new();
-    for (name, contents) in outputs {
-        let receipt = receipt(out, &name, contents)?;
-        if files.first().is_none_or(|(first, _)| fs::hard_link(first, &receipt).is_err()) {
-            files.push((receipt.clone(), own::overwrite(&receipt)?));
-        }
+/// Those of a draft's outputs as they were written, whatever is done to them once they have their names.
+pub(crate) struct Receipts {
+    names: Vec<String>,
+    /// The name and the contents of a verdict's.
+    manifest: Option<(String, Vec<u8>)>,
+}
+
+impl Receipts {
+    /// They are under this `job`, or else the folder's, if it has one.
+    pub fn of<'a>(
+        out: &Path,
+        job: Option<&File>,
+        outputs: impl Iterator<Item = (&'a str, &'a File)> + Clone,
+    ) -> io::Result<Self> {
+        let name = |(name, file): (&str, &File)| match job {
+            Some(_) => name_under(job, name.as_ref(), file),
+            None => name_of(out, name.as_ref(), file),
+        };
+        let names = outputs.clone().map(name).collect::<io::Result<Vec<_>>>()?;
+        let verdict = outputs.clone().zip(&names).find(|((name, _), _)| FINAL_FILES.contains(name));
+        let manifest =
+            verdict.map(|((_, file), receipt)| manifest::make(receipt, file, outputs)).transpose()?;
+        Ok(Self { names, manifest })
     }
-    files.iter().try_for_each(|(_, file)| file.sync_all())?;
-    [&folder, out].iter().try_for_each(|folder| File::open(folder)?.sync_all())
+
+    /// Syncs them in the folder.
+    pub fn issue(&self, out: &Path) -> io::Result<()> {
+        let folder = make_subfolder(out, RECEIPTS)?;
+        // All are empty, so they are names of one file where that can be, which is then made and synced only once.
+        let mut files = Vec::<(PathBuf, File)>::new();
+        for receipt in self.names.iter().map(|name| folder.join(name)) {
+            if files.first().is_none_or(|(first, _)| fs::hard_link(first, &receipt).is_err()) {
+                files.push((receipt.clone(), own::overwrite(&receipt)?));
+            }
+        }
+        files.iter().try_for_each(|(_, file)| file.sync_all())?;
+        match &self.manifest {
+            Some((name, manifest)) => write_atomically(&folder, name, manifest)?,
+            None => File::open(&folder)?.sync_all()?,
+        }
+        File::open(out)?.sync_all()
+    }
 }
 
 /// Whether something that has no receipt has this name.
@@ -173,11 +208,15 @@ pub(crate) fn in_the_way(file: &Path) -> io::Error {
 
 /// Removes an output or a folder of tables, but for what is the user's.
 pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
-    withdraw_by(out, name, fs::remove_file)
+    withdraw_by(out, name, |file| fence().and_then(|()| fs::remove_file(file)))
 }
 
 /// The same, with another way to `remove` a file.
-pub fn withdraw_by(out: &Path, name: &str, remove: impl Fn(PathBuf) -> io::Result<()>) -> io::Result<()> {
+pub(crate) fn withdraw_by(
+    out: &Path,
+    name: &str,
+    remove: impl Fn(PathBuf) -> io::Result<()>,
+) -> io::Result<()> {
     for file in files_under(out, name)? {
         if !is_users(out, &file)? {
             unless_absent(remove(out.join(file)))?;

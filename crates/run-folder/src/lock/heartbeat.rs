@@ -1,7 +1,7 @@
 //! What shows that a lock is held where the file system does not: a note beside the lock, which its holder rewrites every second.
 //!
-//! A rival watches the note. If it changes, the lock is held. If it does not for [`SILENCE`], its holder has died, or it came
-//! with a copy of the folder.
+//! A rival watches the note. If it changes, the lock is held. If it does not for [`SILENCE`], the rival removes it: it came with a
+//! copy of the folder, or its holder has died, or is paused and will meet the [fence](super::fence).
 //!
 //! On its own machine a holder is known without that wait, and also while it is paused: it has bound a name among the kernel's
 //! abstract sockets. Nothing listens there.
@@ -19,9 +19,10 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, Mode, OFlags, fstat, openat, unlinkat};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use serde::{Deserialize, Serialize};
+use warpsim_store::{entries_of, is_absent, own, sync_and_close, unless_absent};
 
+use super::fence::Tenure;
 use super::names::{lock_of, numbered, random};
-use crate::{entries_of, own, sync_and_close};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(6);
@@ -71,15 +72,21 @@ impl Heartbeat {
         let (_keep_beating, ended) = mpsc::channel();
         let this = Self { folder: open.clone(), name: name.clone(), note, _socket: socket, _keep_beating };
         note.write(own::lock_file(&folder.join(&name))?)?;
-        _ = thread::Builder::new().stack_size(64 << 10).spawn(move || {
+        thread::Builder::new().stack_size(64 << 10).spawn(move || {
             while ended.recv_timeout(INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
                 note.beat = note.beat.wrapping_add(1);
                 // It is never made again, which would keep its folder from being removed.
                 let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
                 _ = openat(&open, &name, flags, Mode::empty()).map(|file| note.write(file.into()));
             }
-        });
+        })?;
         Ok(this)
+    }
+
+    /// Has the fence watch it, now that the lock with this file is held.
+    pub fn begin_tenure(&self, folder: &Path, lock: (PathBuf, u64)) -> Arc<Tenure> {
+        let (path, note) = (folder.into(), self.name.clone());
+        Tenure { folder: self.folder.clone(), path, lock, note }.begin()
     }
 
     /// Whether a rival has left a note too, and lives. Each looks after leaving its own, so two that try at once may both fail.
@@ -94,11 +101,11 @@ impl Heartbeat {
             };
             match self.is_alive(&path, note) {
                 Some(true) => return Ok(true),
-                Some(false) => _ = fs::remove_file(path),
+                Some(false) => _ = unless_absent(fs::remove_file(path))?,
                 None => unsure.push((path, note)),
             }
         }
-        Ok(does_any_beat(unsure))
+        does_any_beat(unsure)
     }
 
     /// Whether a note's writer holds this folder's lock, if that can be told at once.
@@ -147,18 +154,17 @@ impl Note {
 }
 
 /// Watches these notes. If none changes, they are removed.
-fn does_any_beat(mut notes: Vec<(PathBuf, Note)>) -> bool {
+fn does_any_beat(mut notes: Vec<(PathBuf, Note)>) -> io::Result<bool> {
     let began = Instant::now();
     while !notes.is_empty() && began.elapsed() < SILENCE {
         thread::sleep(POLL_INTERVAL);
         if notes.iter().any(|(path, first)| Note::read(path).is_some_and(|now| now != *first)) {
-            return true;
+            return Ok(true);
         }
-        notes.retain(|(path, _)| !crate::is_absent(path));
+        notes.retain(|(path, _)| !is_absent(path));
     }
     HAS_WAITED_IN_VAIN.fetch_or(!notes.is_empty(), Relaxed);
-    notes.into_iter().for_each(|(path, _)| _ = fs::remove_file(path));
-    false
+    notes.into_iter().try_for_each(|(path, _)| unless_absent(fs::remove_file(path)).map(drop)).map(|()| false)
 }
 
 fn namespace() -> Option<[u8; 32]> {

@@ -8,31 +8,43 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use warpsim_store::{Lock, entries_of, own};
+use warpsim_catalog::HostId;
+use warpsim_store::{entries_of, own};
 
-use crate::run_folder::removal::{INODE, MARK};
-use crate::{Folder, LOCK, drafted_name};
+use crate::Lock;
+use crate::atomic::drafted_name;
+use crate::names::{HOSTS, INODE, LAUNCHER, LOCK};
+use crate::remade::MARK;
 
 const CONTROL: &str = "control";
 const HOSTS_FILES: &[&str] = &[LOCK, "authority.json", "log", "machine", "peers", "probe", "uses-store"];
 const LAUNCHERS_FILES: &[&str] = &["authority.json", "first-until", "launched", "run-id", "secret"];
 
+/// The hosts' folders that can be seen from here.
+pub fn host_folders(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
+    Ok(entries_of(&out.join(HOSTS))?
+        .into_iter()
+        .filter(|entry| !entry.file_type().is_ok_and(|kind| !kind.is_dir()))
+        .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
+        .collect())
+}
+
 /// Removes the checkpoints, logs and notes in a run's folder, and the folders that this leaves empty.
 /// It stops at the first failure, so what is left can still be told to be the run's.
-pub fn remove_working_files(out: &Path) -> io::Result<()> {
-    let hosts = own::inside(out, "hosts")?;
-    Folder::all(out)?.iter().try_for_each(|(_, host)| empty(host, HOSTS_FILES))?;
-    empty(&Folder::of_launcher(out), LAUNCHERS_FILES).or_else(unless_it_is_the_users)?;
+pub(crate) fn remove_working_files(out: &Path) -> io::Result<()> {
+    let hosts = own::inside(out, HOSTS)?;
+    host_folders(out)?.iter().try_for_each(|(_, host)| empty(host, HOSTS_FILES))?;
+    empty(&out.join(LAUNCHER), LAUNCHERS_FILES).or_else(unless_it_is_the_users)?;
     mark_in(&hosts).map_or(Ok(()), fs::remove_file)?;
     _ = fs::remove_dir(hosts);
     Ok(())
 }
 
 /// What that would remove. A folder that holds nothing else is listed itself, since one with another inode counts as a copy.
-pub fn working_files(out: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut found = Vec::from_iter(mark_in(&own::inside(out, "hosts")?));
-    let hosts = Folder::all(out)?.into_iter().map(|(_, host)| (host, HOSTS_FILES));
-    for (folder, files) in hosts.chain([(Folder::of_launcher(out), LAUNCHERS_FILES)]) {
+pub(crate) fn working_files(out: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::from_iter(mark_in(&own::inside(out, HOSTS)?));
+    let hosts = host_folders(out)?.into_iter().map(|(_, host)| (host, HOSTS_FILES));
+    for (folder, files) in hosts.chain([(out.join(LAUNCHER), LAUNCHERS_FILES)]) {
         if is_warpsims(&folder) {
             own::require(&folder, 0)?;
             let paths = entries_of(&folder)?.into_iter().map(|entry| entry.path());
@@ -54,27 +66,28 @@ fn unless_it_is_the_users(error: io::Error) -> io::Result<()> {
     if is_users || own::is_refusal(&error) { Ok(()) } else { Err(error) }
 }
 
-impl Folder {
-    /// Whether [`remove_working_files`] would leave a folder alone that is named like a host's.
-    pub fn is_users(path: &Path) -> bool {
-        !is_warpsims(path)
-    }
-
-    /// A file of the user's that a launcher would write over, or take for its own.
-    pub fn in_launchers_way(out: &Path) -> Option<PathBuf> {
-        let folder = Self::of_launcher(out);
-        let taken = LAUNCHERS_FILES.iter().map(|name| folder.join(name)).find(|file| file.exists());
-        taken.filter(|_| !is_warpsims(&folder))
-    }
+/// A file of the user's that a launcher would write over, or take for its own.
+pub fn in_launchers_way(out: &Path) -> Option<PathBuf> {
+    let folder = out.join(LAUNCHER);
+    let taken = LAUNCHERS_FILES.iter().map(|name| folder.join(name)).find(|file| file.exists());
+    taken.filter(|_| !is_warpsims(&folder))
 }
 
-fn is_warpsims(folder: &Path) -> bool {
+/// Removes the socket in a host's private subfolder.
+pub fn remove_socket(folder: &Path) -> io::Result<()> {
+    own::require(folder, 0)?;
+    let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
+    entries_of(folder)?.into_iter().filter(is_socket).try_for_each(|socket| fs::remove_file(socket.path()))
+}
+
+/// Whether a folder shows that a host or a launcher made it. Any other is left alone.
+pub fn is_warpsims(folder: &Path) -> bool {
     let has_checkpoints = |entry: &fs::DirEntry| entry.file_name().to_str().is_some_and(is_saved_name);
     own::read_to_string(&folder.join(INODE)).is_ok_and(|note| note.parse::<u64>().is_ok())
         || entries_of(folder).unwrap_or_default().iter().any(has_checkpoints)
 }
 
-/// Whether [`saved_name`](crate::saved_name) could have made it.
+/// Whether it could be that of a job's and a build's checkpoints.
 fn is_saved_name(name: &str) -> bool {
     let is_hash = |text: &str| text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
     name.split_once('-').is_some_and(|(job, build)| is_hash(job) && is_hash(build))
@@ -108,7 +121,7 @@ fn empty(folder: &Path, files: &[&str]) -> io::Result<()> {
     for name in &names {
         let path = held.join(name);
         let removed = match is_working_file(&path, files) {
-            _ if name == CONTROL => Folder::remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
+            _ if name == CONTROL => remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
             true if path.is_dir() => fs::remove_dir_all(path),
             true => fs::remove_file(path),
             false => Ok(()),

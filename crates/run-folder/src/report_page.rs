@@ -7,8 +7,8 @@ use std::{fs, io};
 
 use warpsim_store::{own, unless_absent};
 
-use crate::publishing::receipts::in_the_way;
-use crate::{REPORT, write_atomically};
+use crate::receipts::in_the_way;
+use crate::{REPORT, rename, write_atomically};
 
 const RECEIPT: &str = "\n<!-- warpsim receipt ";
 /// Every release has put this in its pages.
@@ -57,12 +57,12 @@ pub fn withdraw(out: &Path) -> io::Result<()> {
 }
 
 /// The same, but a page that may have been edited is kept in another `folder`.
-pub fn withdraw_into(out: &Path, folder: &Path) -> io::Result<()> {
+pub(crate) fn withdraw_into(out: &Path, folder: &Path) -> io::Result<()> {
     let page = out.join(REPORT);
     let removed = match examine(out)? {
         Page::Absent => Ok(()),
         Page::AsDrawn => fs::remove_file(page),
-        Page::Unproven(name) => fs::rename(page, folder.join(name)),
+        Page::Unproven(name) => rename(&page, &folder.join(name)),
     };
     unless_absent(removed).map(drop)
 }

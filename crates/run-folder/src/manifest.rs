@@ -4,15 +4,13 @@
 //! receipts before the verdict gets its name. A folder's files are handed on only if they are as it says.
 
 use std::fs::File;
-use std::io::{self, Cursor, Seek};
+use std::io::{self, Read, Seek};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use warpsim_store::{own, unless_absent};
 
-use crate::publishing::receipts::{self, RECEIPTS};
-
-pub(crate) const TABLES: &str = "tables";
+use crate::names::{RECEIPTS, TABLES};
 
 /// The name of a table's file. Models name their tables, so it is any `NAME.parquet` that is not a path.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,31 +75,33 @@ pub(crate) fn changed(name: &str) -> io::Error {
 }
 
 /// It is named after the verdict's receipt, and so belongs to one job.
-fn name_of(out: &Path, (name, contents): (&str, &[u8])) -> io::Result<String> {
-    Ok(receipts::name_of(out, name.as_ref(), Cursor::new(contents))? + ".tables")
+fn name_of(receipt: &str) -> String {
+    format!("{receipt}.tables")
 }
 
 fn checksum(verdict: &[u8], list: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(verdict).update(list).finalize().into()
 }
 
-/// The name among the receipts, and the contents, of the manifest of a verdict. It lists the tables among the `earlier` files.
-pub(crate) fn make(
-    out: &Path,
-    verdict: (&str, &[u8]),
-    earlier: &[(&str, File)],
+/// The name among the receipts, and the contents, of the manifest of a verdict. It lists the tables among the `outputs`.
+pub(crate) fn make<'a>(
+    receipt: &str,
+    mut verdict: &File,
+    outputs: impl Iterator<Item = (&'a str, &'a File)>,
 ) -> io::Result<(String, Vec<u8>)> {
-    let tables = earlier.iter().filter_map(|(path, file)| {
+    let tables = outputs.filter_map(|(path, file)| {
         let name = path.strip_prefix(TABLES)?.strip_prefix('/')?.to_owned();
         Some(TableName::try_from(name).map_err(io::Error::other).and_then(|name| Table::describe(name, file)))
     });
     let list = postcard::to_stdvec(&io::Result::<Vec<_>>::from_iter(tables)?).map_err(io::Error::other)?;
-    Ok((name_of(out, verdict)?, [&checksum(verdict.1, &list)[..], &list].concat()))
+    let mut contents = Vec::new();
+    verdict.rewind().and_then(|()| verdict.read_to_end(&mut contents))?;
+    Ok((name_of(receipt), [&checksum(&contents, &list)[..], &list].concat()))
 }
 
-/// The tables that were published with a verdict.
-pub(crate) fn read(out: &Path, verdict: (&str, &[u8])) -> io::Result<Vec<Table>> {
-    let path = format!("{RECEIPTS}/{}", name_of(out, verdict)?);
+/// The tables that were published with the verdict that has this `receipt`.
+pub(crate) fn read(out: &Path, receipt: &str, verdict: (&str, &[u8])) -> io::Result<Vec<Table>> {
+    let path = format!("{RECEIPTS}/{}", name_of(receipt));
     let contents = unless_absent(own::read(&out.join(&path)))?.unwrap_or_default();
     let intact = contents.split_first_chunk().filter(|(sum, list)| checksum(verdict.1, list) == **sum);
     let tables = intact.and_then(|(_, list)| postcard::from_bytes(list).ok());

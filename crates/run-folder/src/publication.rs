@@ -1,20 +1,16 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Cursor};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, own, unless_absent};
+use warpsim_store::{is_absent, own, unless_absent};
 
-use crate::publishing::manifest::{self, TABLES, Table, changed};
-use crate::publishing::receipts;
-
-/// A run is over once either of these is in its folder, so they are written last.
-pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
-/// A diagnostic has only the first.
-const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
+use crate::manifest::{Changed, Table, changed};
+use crate::names::{EARLIER_FILES, FINAL_FILES};
+use crate::{receipts, rename};
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,7 +69,7 @@ impl Publication {
             () => return Err(io::Error::other(format!("nothing is published in {}", out.display()))),
         };
         let verdict = read(name)?;
-        let tables = manifest::read(out, (name, &verdict.1))?;
+        let tables = receipts::tables_of(out, (name, &verdict.1))?;
         for path in tables.iter().map(Table::path) {
             if !receipts::is_written(out, &path)? {
                 return Err(changed(&path));
@@ -93,7 +89,7 @@ impl Publication {
     /// result. That has a receipt too, and comes back with a backup.
     pub fn refuse_earlier_tables(out: &Path) -> io::Result<()> {
         let result = own::read(&out.join(FINAL_FILES[0]));
-        let tables = result.and_then(|result| manifest::read(out, (FINAL_FILES[0], &result)));
+        let tables = result.and_then(|result| receipts::tables_of(out, (FINAL_FILES[0], &result)));
         let is_earlier = |table: &Table| {
             let differs = |found: fs::Metadata| {
                 found.len() != table.size
@@ -113,34 +109,20 @@ impl Publication {
         Err(io::Error::new(io::ErrorKind::AlreadyExists, why))
     }
 
-    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
-    /// sweep's table changes.
+    /// Removes a page that `warpsim report` drew before the run was over. Call it too before a sweep's table changes.
     pub fn withdraw_report(out: &Path) {
         if !Self::is_in(out) {
             _ = crate::report_page::withdraw(out);
         }
     }
 
-    /// Makes a draft folder the run's tables. One that is there already may be damaged where its receipt does not show it,
-    /// so it is replaced, unless it is the user's.
-    pub fn reveal_tables(draft: &Path, out: &Path) -> io::Result<()> {
-        let tables = out.join(TABLES);
-        let open =
-            |entry: fs::DirEntry| Ok((Path::new(TABLES).join(entry.file_name()), File::open(entry.path())?));
-        receipts::issue(out, io::Result::<Vec<_>>::from_iter(entries_of(draft)?.into_iter().map(open))?)?;
-        match fs::rename(draft, &tables) {
-            Err(_) if tables.is_dir() => {}
-            renamed => return renamed,
-        }
-        for entry in fs::read_dir(draft)? {
-            let name = entry?.file_name();
-            let path = format!("{TABLES}/{}", name.display());
-            if !tables.join(&name).try_exists()? || receipts::is_written(out, &path)? {
-                fs::rename(draft.join(&name), tables.join(&name))?;
-                File::open(&tables)?.sync_all()?;
-            }
-        }
-        fs::remove_dir_all(draft)
+    /// Gives another name to a file that is not as it was published, if there is one. Returns both names.
+    pub fn set_changed_file_aside(out: &Path) -> Option<(String, String)> {
+        let Changed(path) = Self::read(out).err()?.downcast().ok()?;
+        let name = Path::new(&path).file_name()?.display();
+        let aside =
+            (1..100).map(|count| format!("changed-{count}-{name}")).find(|it| is_absent(&out.join(it)))?;
+        rename(&out.join(&path), &out.join(&aside)).ok().map(|()| (path, aside))
     }
 
     /// The contents of a file other than a table.
@@ -148,11 +130,13 @@ impl Publication {
         self.files.iter().find(|(found, _)| found.0 == name).map(|(_, contents)| contents.as_slice())
     }
 
-    pub(crate) fn table_bytes(&self) -> u64 {
+    /// The size of all its tables.
+    pub fn table_bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.size).sum()
     }
 
-    pub(crate) fn without_tables(&self) -> Self {
+    /// Its other files alone.
+    pub fn without_tables(&self) -> Self {
         Self { tables: Vec::new(), files: self.files.clone() }
     }
 }
@@ -162,14 +146,15 @@ mod tests {
     use std::path::PathBuf;
 
     use super::*;
-    use crate::publishing::publication_writer::tests::published;
+    use crate::names::TABLES;
+    use crate::publication_writer::tests::published;
 
     #[test]
     fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {
         for name in [TABLES, "summary.txt"] {
             let out = published();
             assert!(Publication::read(out.path()).is_ok());
-            fs::rename(out.path().join(name), out.path().join("moved")).unwrap();
+            rename(&out.path().join(name), &out.path().join("moved")).unwrap();
             // Any call on a link to itself fails.
             std::os::unix::fs::symlink(name, out.path().join(name)).unwrap();
             assert!(Publication::read(out.path()).is_err(), "{name}");

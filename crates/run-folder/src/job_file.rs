@@ -14,7 +14,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use warpsim_store::{own, unless_absent};
 
-use crate::LOCK;
+use crate::names::{JOB, LOCK};
 
 /// A file's inode. The file is kept open, so no other gets its number.
 type Known = (u64, File);
@@ -41,8 +41,21 @@ pub fn keep(out: &Path, job: File) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether the folder has got a new lock since this process claimed it.
-pub(crate) fn has_new_lock(out: &Path) -> io::Result<bool> {
+/// Opens `job.json`, unless it or the folder's lock has been removed or replaced since this process claimed them.
+pub(crate) fn open(out: &Path) -> io::Result<File> {
+    let job = unless_absent(own::open(&out.join(JOB)))?.ok_or_else(|| removed(JOB))?;
+    match () {
+        () if is_superseded_by(out, &job)? => Err(removed(JOB)),
+        () if has_new_lock(out)? => Err(removed(LOCK)),
+        () => Ok(job),
+    }
+}
+
+pub(crate) fn removed(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("{name} has been removed"))
+}
+
+fn has_new_lock(out: &Path) -> io::Result<bool> {
     let Some(found) = unless_absent(out.join(LOCK).symlink_metadata())? else { return Ok(false) };
     Ok(all().get(out).is_some_and(|claimed| claimed.lock.as_ref().is_none_or(|lock| lock.0 != found.ino())))
 }

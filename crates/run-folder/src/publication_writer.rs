@@ -1,13 +1,14 @@
 //! Copying a publication's tables from one folder to another in chunks, since they may not fit in memory.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use warpsim_store::{own, sync_and_close};
 
-use crate::publishing::manifest::{TABLES, Table};
-use crate::{JOB, Publication, Turn, draft_of, write_output_after};
+use crate::job_file::removed;
+use crate::manifest::Table;
+use crate::{Draft, PARTIAL, Publication, withdraw_output};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -47,23 +48,14 @@ impl OpenTable {
 pub struct PublicationWriter {
     publication: Publication,
     out: PathBuf,
-    /// Where the tables are written, unless the folder has them already.
-    draft: Option<PathBuf>,
+    /// The tables that are still to be written, the next one last.
+    to_come: Vec<Table>,
     chunks_written: u64,
-    /// How many tables have been started.
-    started: usize,
-    /// The last of those.
     open: Option<OpenTable>,
-    /// It keeps the tables that the folder has already from being replaced.
-    turn: Option<Turn>,
+    draft: Draft,
 }
 
 impl Publication {
-    /// The verdict is the last of its files.
-    fn take_turn(&self, out: &Path) -> io::Result<Turn> {
-        Turn::for_verdict(out, self.files.last().ok_or(io::ErrorKind::InvalidData)?.0.as_str())
-    }
-
     /// Reads the tables from the folder that this was read from.
     pub fn table_chunks(&self, out: &Path) -> TableChunks {
         TableChunks { out: out.to_owned(), unopened: self.tables.iter().rev().cloned().collect(), open: None }
@@ -90,18 +82,19 @@ impl PublicationWriter {
     /// Begins to publish in another folder.
     pub fn begin(publication: Publication, out: &Path) -> io::Result<Self> {
         warpsim_store::make_folder(out)?;
+        // From now on the tables that it has are not replaced.
+        let mut draft = Draft::for_verdict(out)?;
+        let mut to_come = Vec::from_iter(publication.tables.iter().rev().cloned());
         // What is in a folder that has its verdict is for its user to change.
-        let is_over = Publication::is_in(out);
-        let has = |table: &Table| match is_over {
-            true => out.join(table.path()).exists(),
-            false => table.require_in(out).is_ok(),
-        };
-        let has_tables = || publication.tables.iter().all(has);
-        let turn = has_tables().then(|| publication.take_turn(out)).transpose()?.filter(|_| has_tables());
-        let draft = turn.is_none().then(|| draft_of(out, TABLES));
-        draft.as_ref().map_or(Ok(()), fs::create_dir)?;
+        if Publication::is_in(out) {
+            if to_come.iter().all(|table| out.join(table.path()).exists()) {
+                to_come.clear();
+            }
+        } else if to_come.iter().all(|table| table.require_in(out).is_ok()) {
+            to_come.drain(..).rev().try_for_each(|table| draft.keep_table(table.path()))?;
+        }
         let mut writer =
-            Self { publication, out: out.to_owned(), draft, chunks_written: 0, started: 0, open: None, turn };
+            Self { publication, out: out.to_owned(), to_come, chunks_written: 0, open: None, draft };
         writer.open_next_table()?;
         Ok(writer)
     }
@@ -128,52 +121,45 @@ impl PublicationWriter {
 
     /// Syncs each table that is complete, and goes on to the first that is not.
     fn open_next_table(&mut self) -> io::Result<()> {
-        let Some(draft) = &self.draft else { return Ok(()) };
         while self.open.as_ref().is_none_or(|open| open.bytes_left() == 0) {
-            self.open.take().map_or(Ok(()), |open| sync_and_close(open.file))?;
-            let Some(table) = self.publication.tables.get(self.started) else { break };
-            self.open = Some(OpenTable::new(table.clone(), own::create(&draft.join(table.name.as_str()))?));
-            self.started += 1;
+            if let Some(OpenTable { table, file, .. }) = self.open.take() {
+                sync_and_close(file).and_then(|()| self.draft.add_table(table.name.as_str()))?;
+            }
+            let Some(table) = self.to_come.pop() else { break };
+            let file = own::create(&self.draft.tables()?.join(table.name.as_str()))?;
+            self.open = Some(OpenTable::new(table, file));
         }
         Ok(())
     }
 
-    /// Renames the tables into place, and then writes the other files. A verdict that the folder has already is kept.
-    pub fn finish(self) -> io::Result<()> {
+    /// Publishes it. A verdict that the folder has already is kept.
+    pub fn finish(mut self) -> io::Result<()> {
         if self.needs_chunk() {
             return Err(io::Error::other("the tables have not all arrived"));
         }
-        let _turn = self.turn.is_none().then(|| self.publication.take_turn(&self.out)).transpose()?;
-        if let Some(draft) = &self.draft {
-            File::open(draft)?.sync_all()?;
-            Publication::reveal_tables(draft, &self.out)?;
-        }
         if Publication::is_in(&self.out) {
-            return Ok(());
+            return withdraw_output(&self.out, PARTIAL).and_then(|()| self.draft.mend());
         }
-        Publication::withdraw_report(&self.out);
-        let tables = Vec::from_iter(self.publication.tables.iter().map(Table::path));
-        let mut earlier = Vec::from_iter([JOB].into_iter().chain(tables.iter().map(String::as_str)));
-        for (name, contents) in &self.publication.files {
-            write_output_after(&earlier, &self.out, name.as_str(), contents)?;
-            earlier.push(name.as_str());
+        if self.draft.count() != self.publication.tables.len() {
+            return Err(removed("the verdict that was here"));
         }
-        Ok(())
-    }
-}
-
-impl Drop for PublicationWriter {
-    fn drop(&mut self) {
-        _ = self.draft.as_ref().map(fs::remove_dir_all);
+        self.publication
+            .files
+            .iter()
+            .try_for_each(|(name, contents)| self.draft.write(name.as_str(), contents))?;
+        self.draft.publish()
     }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::fs;
+
     use tempfile::TempDir;
 
     use super::*;
-    use crate::{PARTIAL, write_output};
+    use crate::names::{JOB, TABLES};
+    use crate::{rename, write_output};
 
     const SIZES: [(&str, u64); 3] = [("a.parquet", 2 * CHUNK_BYTES + 1), ("b.parquet", 0), ("c.parquet", 9)];
 
@@ -183,18 +169,14 @@ pub(crate) mod tests {
 
     fn published_with(sizes: &[(&str, u64)]) -> TempDir {
         let out = claimed();
-        let draft = draft_of(out.path(), TABLES);
-        fs::create_dir(&draft).unwrap();
+        let mut draft = Draft::for_verdict(out.path()).unwrap();
         for &(name, size) in sizes {
             let contents = Vec::from_iter((0..size).map(|place| (place % 251) as u8));
-            fs::write(draft.join(name), contents).unwrap();
+            fs::write(draft.tables().unwrap().join(name), contents).unwrap();
+            draft.add_table(name).unwrap();
         }
-        Publication::reveal_tables(&draft, out.path()).unwrap();
-        let tables = Vec::from_iter(sizes.iter().map(|(name, _)| format!("{TABLES}/{name}")));
-        let tables = Vec::from_iter(tables.iter().map(String::as_str));
-        for name in ["summary.txt", "run.json", "result.json"] {
-            write_output_after(&tables, out.path(), name, b"{}").unwrap();
-        }
+        ["summary.txt", "run.json", "result.json"].iter().for_each(|name| draft.write(name, b"{}").unwrap());
+        draft.publish().unwrap();
         out
     }
 
@@ -262,7 +244,7 @@ pub(crate) mod tests {
             fs::remove_file(to.path().join("result.json")).unwrap();
             let writer =
                 PublicationWriter::begin(Publication::read(from.path()).unwrap(), to.path()).unwrap();
-            fs::rename(to.path().join(lost), from.path().join("lost")).unwrap();
+            rename(&to.path().join(lost), &from.path().join("lost")).unwrap();
             assert!(writer.finish().is_err() && !to.path().join("result.json").exists(), "{lost}");
         }
     }
@@ -273,7 +255,6 @@ pub(crate) mod tests {
         let (sound, damaged, to) = (published_with(&sizes), published_with(&sizes), claimed());
         own::overwrite(&damaged.path().join("tables/a.parquet")).unwrap().write_all(b"rot").unwrap();
         assert!(Publication::read_checked(damaged.path()).is_err());
-        assert!(crate::publishing::distribution::own_copy(damaged.path(), true).unwrap().is_err());
 
         let publication = Publication::read(damaged.path()).unwrap();
         let mut chunks = publication.table_chunks(damaged.path());

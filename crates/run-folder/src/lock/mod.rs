@@ -4,6 +4,7 @@
 //! share. A reader's lock can still be in the way. Then the next file is used, `NAME.1` and so on, which is new and closed to
 //! others. So whoever gets a lock also looks for a writer in all the other files.
 
+mod fence;
 mod heartbeat;
 mod mounts;
 mod names;
@@ -12,16 +13,20 @@ mod ranges;
 
 use std::fs::{self, File};
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
+use warpsim_store::{own, unless_absent};
 
+use self::fence::Tenure;
+pub use self::fence::{fence, known_loss};
 use self::heartbeat::Heartbeat;
 use self::names::numbered;
 use self::ranges::{Request, obstacle};
-use crate::{own, unless_absent};
 
 /// `EACCES` may mean that another process was in the way. If none is seen for more files than this, it is the system that
 /// refuses every lock, as AppArmor may.
@@ -32,8 +37,11 @@ const TRIES: u32 = 4;
 
 /// A lock, which lasts until it is dropped.
 pub struct Lock {
-    _heartbeat: Option<Heartbeat>,
+    /// The tenure ends before the note is removed.
+    heartbeat: Option<(Arc<Tenure>, Heartbeat)>,
     file: File,
+    /// That of the lock's file that it is on.
+    number: u32,
     /// Whether it holds against other machines. Not on a file system that has no locks, or can only be read.
     pub is_enforced: bool,
 }
@@ -55,13 +63,22 @@ impl Lock {
             _ = fs::remove_file(path);
         }
         let Some(lock) = Self::try_take_as_it_is(path, exclusive, TRIES)? else { return Ok(None) };
-        if lock.is_enforced && !lock.file.metadata().is_ok_and(|file| mounts::locks_locally(file.dev())) {
+        if lock.is_enforced && mounts::has_sound_locks(&lock.file) {
             return Ok(Some(lock));
         }
         let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default().to_string_lossy());
         // A process that may only read the folder is not kept out for that.
-        let Ok(heartbeat) = Heartbeat::start(folder, &name, exclusive) else { return Ok(Some(lock)) };
-        Ok((!heartbeat.has_rival(folder)?).then_some(Self { _heartbeat: Some(heartbeat), ..lock }))
+        let heartbeat = match Heartbeat::start(folder, &name, exclusive) {
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                return Ok(Some(lock));
+            }
+            started => started?,
+        };
+        if heartbeat.has_rival(folder)? {
+            return Ok(None);
+        }
+        let file = (numbered(name.as_ref().as_ref(), lock.number), lock.file.metadata()?.ino());
+        Ok(Some(Self { heartbeat: Some((heartbeat.begin_tenure(folder, file), heartbeat)), ..lock }))
     }
 
     fn try_take_as_it_is(path: &Path, exclusive: bool, tries: u32) -> io::Result<Option<Self>> {
@@ -88,10 +105,12 @@ impl Lock {
                     (number, unexplained) = (number + 1, unexplained + 1)
                 }
                 // Whoever can only read the folder disturbs nobody.
-                Err(Errno::EBADF) => return Ok(Some(Self { _heartbeat: None, file, is_enforced: false })),
+                Err(Errno::EBADF) => {
+                    return Ok(Some(Self { heartbeat: None, file, number, is_enforced: false }));
+                }
                 Err(_) => {
                     let is_held = open_files::try_hold(&file, exclusive)?;
-                    return Ok(is_held.then_some(Self { _heartbeat: None, file, is_enforced: false }));
+                    return Ok(is_held.then_some(Self { heartbeat: None, file, number, is_enforced: false }));
                 }
             }
         };
@@ -105,7 +124,12 @@ impl Lock {
                 return Ok(None);
             }
         }
-        Ok(Some(Self { _heartbeat: None, file, is_enforced: true }))
+        Ok(Some(Self { heartbeat: None, file, number, is_enforced: true }))
+    }
+
+    /// Whether its last holder may only have been paused, and has then lost it.
+    pub fn has_heartbeat(&self) -> bool {
+        self.heartbeat.is_some()
     }
 
     /// The name of the lock that a file of this name would be for.

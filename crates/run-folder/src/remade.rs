@@ -10,13 +10,8 @@ use std::path::{Path, PathBuf};
 use warpsim_model::Time;
 use warpsim_store::{Store, entries_of, held, is_absent, own};
 
-use crate::{Error, FINAL_FILES, write_atomically};
-
-/// The file that is locked, in a run's folder and in a host's.
-pub const LOCK: &str = ".lock";
-
-/// A host's or a launcher's folder is made with this note of its inode. Unlike a lock, a secret or an empty folder, it is in any copy.
-pub(crate) const INODE: &str = "inode";
+use crate::names::{FINAL_FILES, HOSTS, INODE, LOCK};
+use crate::write_atomically;
 
 /// It is among the hosts' folders, so that it goes when their commits do.
 pub(crate) const MARK: &str = "remade";
@@ -24,7 +19,7 @@ pub(crate) const MARK: &str = "remade";
 /// Marks the run's folder, which is made if need be.
 pub fn note_removal(out: &Path) -> io::Result<()> {
     held::confirm(out)?;
-    let hosts = out.join("hosts");
+    let hosts = out.join(HOSTS);
     if hosts.join(MARK).try_exists()? {
         return Ok(());
     }
@@ -36,7 +31,7 @@ pub fn note_removal(out: &Path) -> io::Result<()> {
 /// Marks it if a record has made it anew, because the removal came just after its run had looked. That run may have been
 /// killed before it looked again. The record is then in a folder that nobody has opened, among only a part of a store.
 pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -> io::Result<()> {
-    let hosts = entries_of(&out.join("hosts")).unwrap_or_default().into_iter().map(|host| host.path());
+    let hosts = entries_of(&out.join(HOSTS)).unwrap_or_default().into_iter().map(|host| host.path());
     let hosts = hosts.map(|host| host.join(LOCK));
     // Each of these files is made when its folder is opened.
     let is_remade = |opened: PathBuf| {
@@ -49,24 +44,12 @@ pub fn note_unmarked_removal(out: &Path, job: &str, launchers_secret: PathBuf) -
     if hosts.chain([launchers_secret]).any(is_remade) { note_removal(out) } else { Ok(()) }
 }
 
-/// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.
-pub fn refuse_removed_run(out: &Path, until: Option<Time>, floor: Time) -> Result<(), Error> {
-    let Some(until) = until else { return Ok(()) };
-    let unseen = |error| Error::Other(format!("can't look into {}: {error}", out.display()));
-    if !out.join("hosts").join(MARK).try_exists().map_err(unseen)? {
-        return Ok(());
-    }
+/// Whether the folder is marked, and `until` is before its last commit, which is at `floor`, or before its verdict.
+pub fn is_remade_past(out: &Path, until: Time, floor: Time) -> io::Result<bool> {
     let is_too_late = |(name, key): (&str, &str)| {
         let verdict = own::read(&out.join(name)).ok().and_then(|text| serde_json::from_slice(&text).ok());
         verdict.is_some_and(|verdict: serde_json::Value| verdict[key].as_u64() >= Some(until.0))
     };
     let mut verdicts = FINAL_FILES.into_iter().zip(["end_time_ps", "time_ps"]);
-    if floor <= until && !verdicts.any(is_too_late) {
-        return Ok(());
-    }
-    Err(Error::BadInput(format!(
-        "{} was removed or wiped under a run, which went on there and is past --until {until}. To start afresh, \
-         give --out another folder",
-        out.display()
-    )))
+    Ok(out.join(HOSTS).join(MARK).try_exists()? && (floor > until || verdicts.any(is_too_late)))
 }
