@@ -192,9 +192,8 @@ def saturate(
         out = _own_folder(scenario, "saturations", [messages])
     arguments = _arguments(scenario, out=out, messages=messages, workers=workers, hosts=hosts, launch=launch)
     answer = execute("saturate", arguments)
-    return {key: answer[key] for key in ("load", "rate", "low", "high", "notes") if key in answer} | {
-        "curve": pandas.json_normalize(answer["curve"])
-    }
+    keys = ("load", "rate", "low", "high", "within_expectations", "notes")
+    return {key: answer[key] for key in keys if key in answer} | {"curve": pandas.json_normalize(answer["curve"])}
 
 
 def explain(run: StrPath, *, slowest: int | None = None, since: str | None = None) -> dict[str, Any]:
@@ -212,6 +211,12 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
     """Draws runs, sweeps or their folders on one page, and returns its path."""
     folders = [_folder_of(one) if isinstance(one, pandas.DataFrame) else Path(one) for one in studies]
     return Path(execute("report", ["--", *map(str, folders)])["page"])
+
+
+def trace(run: StrPath, out: StrPath = "trace.json", *, ranks: Iterable[int] = ()) -> Path:
+    """Writes what the ranks of a run's jobs did as a file for Perfetto, and returns its path."""
+    execute("trace", [f"--out={Path(out).absolute()}", *(f"--ranks={rank}" for rank in ranks), "--", str(Path(run))])
+    return Path(out)
 
 
 def _warn_if_past(run: Run, options: Sequence[str]) -> None:

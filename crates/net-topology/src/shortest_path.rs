@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::{Time, mix};
+use warpsim_model::Time;
 
-use crate::ids::{EndpointId, PortId, RouterId};
+use crate::ids::{EndpointId, RouterId};
 use crate::layout::placement::Placement;
 use crate::link::{LinkKind, Links};
 use crate::topology::{Topology, Trip, wires};
@@ -18,9 +18,25 @@ pub fn links(
     topology: &dyn Topology,
     placement: &Placement,
 ) -> Option<Vec<LinkKind>> {
-    let [first, last] = [from, to].map(|end| placement.attachment(end, 0, topology).2);
-    let mut path = vec![first];
-    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
+    links_onward(
+        vec![placement.attachment(from, 0, topology).2],
+        placement.home(from).0,
+        to,
+        topology,
+        placement,
+    )
+}
+
+/// The same for a `path` that has come as far as a router.
+pub fn links_onward(
+    mut path: Vec<LinkKind>,
+    at: RouterId,
+    to: EndpointId,
+    topology: &dyn Topology,
+    placement: &Placement,
+) -> Option<Vec<LinkKind>> {
+    let last = placement.attachment(to, 0, topology).2;
+    let mut trip = Trip { at, to: placement.home(to).0, salt: 0 };
     while trip.at != trip.to {
         if path.len() == MOST_TABLES && topology.table_bytes() > 0 {
             path.extend(search(trip, topology)?);
@@ -38,25 +54,6 @@ pub fn links(
 pub fn latency(path: &[LinkKind], links: &Links) -> Time {
     let in_routers = path.iter().rev().skip(1).map(|&link| links[link].delay);
     path.iter().map(|&link| links[link].latency).chain(in_routers).fold(Time::ZERO, Time::saturating_add)
-}
-
-/// The outputs on one shortest path between two endpoints' routers. Each has its link, and the share of the flow that it gets
-/// at least, if the flow is split evenly at every choice.
-pub fn shares(
-    [from, to]: [EndpointId; 2],
-    topology: &dyn Topology,
-    placement: &Placement,
-) -> impl Iterator<Item = ((RouterId, PortId), LinkKind, f64)> {
-    let (salt, mut share) = (mix(placement.addresses.flow(from, to)), 1.0);
-    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt };
-    let next = move || {
-        let ports = (trip.at != trip.to).then(|| topology.next_hops(trip))?;
-        let output = (trip.at, ports.iter().last()?);
-        let wire = topology.wire(output.0, output.1)?;
-        (trip.at, share) = (wire.router, share / ports.iter().count() as f64);
-        Some((output, wire.link, share))
-    };
-    std::iter::from_fn(next).take(MOST_TABLES)
 }
 
 /// The links between routers that all shortest paths between two endpoints begin with, up to their first choice.

@@ -65,13 +65,13 @@ pub trait Host {
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);
 
-    /// Sets off the pattern's timer at another endpoint, no later than any packet could get there. It takes no bandwidth, and
-    /// at least a picosecond.
+    /// Sets off the pattern's timer at another endpoint. It takes no bandwidth, and as long as the links and routers of an
+    /// idle path there do, or else a picosecond.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
-    /// The same, but it takes as long as the links and routers of an idle path there do.
-    #[doc(hidden)]
-    fn answer(&mut self, to: EndpointId, tag: u32) {
+    /// The same, but no later than any packet could get there. How much sooner depends on the network's shortest link, so it
+    /// is for bookkeeping, and no figure may depend on when it comes.
+    fn tell_ahead(&mut self, to: EndpointId, tag: u32) {
         self.tell(to, tag);
     }
 
@@ -102,9 +102,54 @@ pub enum Activity {
     Collective,
     /// It waits for another rank's message.
     Receive,
+    /// In training, it computes a forward pass.
+    Forward,
+    /// It computes both gradients.
+    Backward,
+    /// It computes the gradient of a layer's input alone.
+    InputGradient,
+    /// It computes that of the weights.
+    WeightGradient,
+    /// It updates the weights.
+    Optimiser,
+    /// It computes for longer, since it has communicated meanwhile.
+    Slowed,
+    /// It takes part in a collective of its tensor group.
+    Tensor,
+    /// Likewise in its context group.
+    Context,
+    /// It routes tokens to experts, or back.
+    Expert,
+    /// It gathers weights, or reduces gradients.
+    Data,
 }
 
 impl Activity {
     #[doc(hidden)]
     pub const NAMES: &[&str] = &["compute", "collective", "receive"];
+    #[doc(hidden)]
+    pub const TASKS: &[&str] = &[
+        "compute",
+        "collective",
+        "receive",
+        "forward",
+        "backward",
+        "input-gradient",
+        "weight-gradient",
+        "optimiser",
+        "slowed",
+        "tensor",
+        "context",
+        "expert",
+        "data",
+    ];
+
+    /// Which of the first three it is a kind of.
+    pub fn broadly(self) -> Self {
+        match self {
+            Self::Receive => Self::Receive,
+            Self::Collective | Self::Tensor | Self::Context | Self::Expert | Self::Data => Self::Collective,
+            _ => Self::Compute,
+        }
+    }
 }

@@ -94,7 +94,8 @@ pub fn record_of<S>(
 #[cold]
 pub fn record_activity<S>(observation: Observation, network: &Network, output: &mut Output<S>) {
     let Observation::Activity { entry, rank, activity, since, until } = observation else { return };
-    let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), Cell(activity as u64)];
+    let [broad, task] = [activity.broadly(), activity].map(|it| Cell(it as u64));
+    let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), broad, task];
     let table = MESSAGES.0 + usize::from(network.recording.messages) + usize::from(network.recording.events);
     record_of(Some(entry), TableId(table), &row, network, output);
 }
@@ -118,13 +119,13 @@ pub fn record_sample<S>(sample: Sample, network: &Network, output: &mut Output<S
 pub fn record_buffers<S>(
     (origin, side): (impl Fn(PortId) -> (RouterId, PortId), Side),
     occupancy: Option<&Occupancy>,
-    end: Time,
     network: &Network,
     output: &mut Output<S>,
 ) {
     let Some(occupancy) = occupancy.filter(|_| network.recording.buffers) else { return };
     let table = TableId(table_of_probes(network).0 + usize::from(!network.probes.is_empty()));
-    for ((port, channel), peak, mean) in occupancy.totals(end, network) {
+    for ((port, channel), peak, area) in occupancy.totals(output.stopped_at(), network) {
+        let mean = area.and_then(|area| super::means::of_area(area, network, output));
         let (router, port) = origin(port);
         let lp = network.placement.router_lp(router);
         let Some(far) = network.placement.far_end(lp, port, &*network.topology) else { continue };

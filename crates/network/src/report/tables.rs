@@ -103,8 +103,11 @@ pub fn tables(network: &Network) -> Vec<Table> {
         ));
     }
     if network.traffic.iter().any(|pattern| pattern.has_timeline()) {
-        let columns =
-            [integers(&["traffic", "rank", "from_ps", "to_ps"]), label("activity", Activity::NAMES)];
+        let columns = [
+            integers(&["traffic", "rank", "from_ps", "to_ps"]),
+            label("activity", Activity::NAMES),
+            label("task", Activity::TASKS),
+        ];
         tables.push(table("timeline", &columns));
     }
     if !network.probes.is_empty() {
@@ -145,7 +148,7 @@ fn measure(
     let bytes = counters.meter.measured_bytes(port, window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.last_sending.record(port.free_at);
-    output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
+    output.statistics.bottleneck.add(name, (port, counters), bytes, window, network);
     bytes
 }
 
@@ -158,11 +161,10 @@ fn count_credits(port: &Port, output: &mut Output<Tally>) {
     }
 }
 
-pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Tally>) {
+pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
     record_buffers(
         (|port| (router.id, port), Side::Input),
         router.ports.occupancy.as_deref(),
-        end,
         network,
         output,
     );
@@ -179,7 +181,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
             Cell(port.tier(network) as u64),
             to,
             bytes_sent(port, output.stopped_at(), network).into(),
-            super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
+            super::means::utilisation(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
             port.true_peak_queue(counters).into(),
         ];
@@ -221,7 +223,7 @@ fn record_endpoint<'a>(
         host.bytes_received.into(),
         counts.retransmitted.into(),
         wire_bytes.into(),
-        super::utilisation::cell(bandwidth, measured, network, output),
+        super::means::utilisation(bandwidth, measured, network, output),
         stalls.into(),
         mean_latency.into(),
         worst_latency.into(),

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use warpsim_model::{Portable, Summary, Time};
 
+use super::bus_bandwidth::{self, Timings};
 use super::program::Task;
-use crate::rounding::roughly;
+use super::split::Split;
 use crate::traffic::tally::{Tally, Totals};
 
 /// One rank's finished tasks.
@@ -19,6 +20,7 @@ pub struct Account {
     collective_bytes: u64,
     sends: u64,
     send_bytes: u64,
+    timings: Timings,
 }
 
 /// The numbers of the tally's sums.
@@ -47,12 +49,13 @@ pub struct Extent {
 }
 
 impl Account {
-    pub fn add(&mut self, task: &Task, now: Time) {
+    pub fn add(&mut self, task: &Task, since: Time, now: Time) {
         self.latest = now;
         match *task {
             Task::Compute(time) => self.computed += time,
             Task::Collective { collective, place, .. } => {
                 self.collectives += u64::from(place == 0);
+                self.timings.add(&collective, now - since);
                 self.collective_bytes += collective.input().0;
             }
             Task::Send { size, .. } => {
@@ -63,6 +66,7 @@ impl Account {
     }
 
     pub fn close(&self, has_finished: bool, tally: &mut Tally) {
+        self.timings.close(tally);
         tally.maxima.at(END).record(self.latest.0);
         tally.maxima.at(BEGINNING).record(self.began.map_or(0, |time| !time.0));
         for (figure, value) in [
@@ -84,34 +88,39 @@ pub fn summarise(
     totals: &Totals,
     Extent { ranks, iterations, .. }: Extent,
     label: &str,
+    divide: impl FnOnce(&mut Split),
 ) -> (Summary, Option<Time>) {
     let sum = |figure: Figure| totals.sums.get(&(figure as u8)).copied().unwrap_or(0);
     let (unfinished, iterations) = (sum(Figure::UnfinishedRanks), u64::from(iterations.max(1)));
     let [end, beginning] = [END, BEGINNING].map(|it| totals.maxima.get(&it).copied().unwrap_or(0));
     let iteration = end.saturating_sub(!beginning) / iterations;
     let computed = (u128::from(sum(Figure::ComputedHigh)) << 32) + u128::from(sum(Figure::ComputedLow));
-    let exposed = iteration - (computed / u128::from(ranks) / u128::from(iterations)) as u64;
-    let time = |time: u64| json!((unfinished == 0).then_some(time));
+    let computing = (computed / u128::from(ranks) / u128::from(iterations)) as u64;
+    let mut split = (unfinished == 0).then_some(Split { iteration, computing, bubble: 0, by_kind: None });
+    split.as_mut().map(divide);
+    let (collectives, their_lines) = bus_bandwidth::summarise(totals, label);
     let json = [
-        ("collectives", json!(sum(Figure::Collectives))),
-        ("iteration_time_ps", time(iteration)),
-        ("exposed_communication_ps", time(exposed)),
+        ("collectives", collectives),
+        ("collective_count", json!(sum(Figure::Collectives))),
         ("ranks", json!(ranks)),
         ("unfinished_ranks", json!(unfinished)),
         ("collective_bytes", json!(sum(Figure::CollectiveBytes))),
         ("sends", json!(sum(Figure::Sends))),
         ("send_bytes", json!(sum(Figure::SendBytes))),
     ];
-    let text = match unfinished {
-        0 => format!(
-            "iteration        {}, of which {} is exposed communication ({label})",
-            roughly(iteration as f64),
-            roughly(exposed as f64)
-        ),
-        _ => format!("UNFINISHED: {unfinished} of the {ranks} ranks of {label} wait for ever"),
+    let text = match split {
+        Some(split) => split.text(label),
+        None => format!("UNFINISHED: {unfinished} of the {ranks} ranks of {label} wait for ever"),
     };
     (
-        Summary { json: json.into_iter().map(|(key, value)| (key.to_owned(), value)).collect(), text },
+        Summary {
+            json: json
+                .into_iter()
+                .map(|(key, value)| (key.to_owned(), value))
+                .chain(Split::json(split))
+                .collect(),
+            text: text + &their_lines,
+        },
         (unfinished == 0).then_some(Time(iteration)),
     )
 }

@@ -10,29 +10,35 @@
 //! ```
 
 mod account;
+mod axes;
+mod bus_bandwidth;
 pub mod chakra;
 mod choice;
 mod collective;
+mod description;
 mod double_tree;
 mod estimate;
 mod groups;
 mod in_network;
 pub mod inference;
 mod layout;
+mod library;
 mod part;
 mod pattern;
 mod phase;
 mod program;
+mod rail_trees;
 mod rank;
 pub mod repeated;
 mod rings;
 pub mod simai;
 mod slices;
 mod small_map;
+mod split;
 pub mod stencil;
 pub mod training;
 mod transformer;
-mod tuner;
 
 pub use self::pattern::{Job, Ranks};
 pub(super) use self::program::{News, Program, Task};
+pub(super) use self::rank::NOTICE_TAGS;

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Random, Warning};
 
 use super::account::{self, Extent};
+use super::description;
 use super::groups::Groups;
+use super::library::{self, gpu::Gpu};
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
 use super::slices::Slices;
@@ -27,9 +29,12 @@ pub struct Job<P> {
     pub(in crate::traffic) members: Members,
     groups: Groups,
     costs: HostCosts,
+    library: Option<Gpu>,
     slices: Slices,
     extent: Extent,
     volume: Volume,
+    /// Those of the entry's `endpoints` that have no rank.
+    idle: u32,
     pub(super) label: String,
 }
 
@@ -58,9 +63,11 @@ impl<P: Program> Job<P> {
             program,
             members: entry.members.clone(),
             costs: *entry.host_costs(),
+            library: library::costs(entry),
             slices: Slices::new(entry),
             extent: Extent { start: entry.start, ranks, iterations },
             volume,
+            idle: entry.scope.selections[0].count.saturating_sub(ranks),
             label: entry.label(),
         }
     }
@@ -100,9 +107,19 @@ impl<P: Program> Job<P> {
 
     pub(super) fn turn<'a>(&'a self, rank: &'a mut Rank<P::Progress>, host: &'a mut dyn Host) -> Turn<'a, P> {
         let is_shown = rank.number().is_multiple_of(self.extent.ranks.div_ceil(SHOWN_RANKS));
-        let Self { program, members, groups, costs, slices, .. } = self;
+        let Self { program, members, groups, costs, library, slices, .. } = self;
         program.begin_turn(rank.progress_mut(), host);
-        Turn { program, members, groups, costs, slices: *slices, is_shown, rank, host }
+        Turn {
+            program,
+            members,
+            groups,
+            costs,
+            library: library.as_ref(),
+            slices: *slices,
+            is_shown,
+            rank,
+            host,
+        }
     }
 }
 
@@ -159,7 +176,10 @@ impl<P: Program> Pattern for Job<P> {
     }
 
     fn finish(&self, ranks: &Self::State, tally: &mut Tally) {
-        ranks.iter().for_each(|rank| rank.account.close(rank.has_finished(), tally));
+        for rank in ranks.iter() {
+            rank.account.close(rank.has_finished(), tally);
+            self.program.close(rank.progress(), tally);
+        }
     }
 }
 
@@ -204,12 +224,19 @@ impl<P: Program> Workload for Job<P> {
         self.program.warnings()
     }
 
+    fn describe(&self) -> Vec<String> {
+        let ranks = format!("{} ranks, and {} of its endpoints idle", self.extent.ranks, self.idle);
+        let lines = [vec![ranks], self.program.describe(), description::algorithms(&self.program)].concat();
+        lines.into_iter().map(|line| format!("{}: {line}", self.label)).collect()
+    }
+
     fn has_timeline(&self) -> bool {
         true
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {
-        let (mut summary, iteration) = account::summarise(totals, self.extent, &self.label);
+        let divide = |split: &mut _| self.program.divide(split, totals);
+        let (mut summary, iteration) = account::summarise(totals, self.extent, &self.label, divide);
         self.program.add_figures(iteration, &self.label, &mut summary);
         Some(Conclusion { summary, is_stuck: false })
     }

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Invalid, Portable, Random, Time, Warning};
 
-use super::choice;
+use super::choice::{self, Named};
 use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
@@ -29,8 +29,10 @@ pub struct VectorKeys {
     /// The whole vector, which must be fixed: all that is reduced or gathered, or that a rank sends in an all-to-all.
     /// Only a barrier needs none. Default: none.
     size: Option<Size>,
-    /// The order of the exchanges. Default: the one that is estimated to be quickest for this size and group.
-    algorithm: Option<Algorithm>,
+    /// The order of the exchanges. Default: the choice of `host.library`.
+    #[serde(default)]
+    #[schemars(with = "Option<Algorithm>")]
+    algorithm: Named,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -45,7 +47,7 @@ pub struct GroupKeys {
     group_size: Option<u64>,
     /// How often it is done. Default: `1`.
     iterations: Option<u64>,
-    /// The pause between iterations. Default: `"0ns"`.
+    /// How long a rank computes in each iteration, after its collective. Default: `"0ns"`.
     #[serde(default)]
     compute: Time,
 }
@@ -62,7 +64,7 @@ pub struct Repeated {
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Progress {
-    /// Collectives, and the pauses between them.
+    /// Collectives, and the computing after each.
     finished_tasks: u64,
     is_busy: bool,
 }
@@ -82,10 +84,12 @@ pub fn collective(
         return Err(entry.keys.invalid("size", problem, "give one size, such as \"1MiB\""));
     };
     let layout = groups.layout(entry)?;
-    if let Some(algorithm) = algorithm {
-        choice::check(algorithm, own.operation, layout.ranks, entry)?;
-    }
-    groups.repeat(choice::preferring(algorithm, own.operation, vector, &layout, entry), None, entry)
+    let named = algorithm.of(own.operation);
+    named.map_or(Ok(()), |named| choice::check(named, own.operation, &layout, entry))?;
+    algorithm.check(entry)?;
+    let collective = choice::preferring(named, own.operation, vector, &layout, entry);
+    algorithm.ignore_unless_taken([(own.operation, collective.algorithm)].into_iter(), entry);
+    groups.repeat(collective, None, entry)
 }
 
 pub fn allreduce(
@@ -163,7 +167,7 @@ impl Program for Repeated {
 
     fn next(&self, rank: u32, progress: &mut Progress) -> Option<(u32, Task)> {
         let done = progress.finished_tasks;
-        if progress.is_busy || done + 1 >= 2 * u64::from(self.iterations) {
+        if progress.is_busy || done >= 2 * u64::from(self.iterations) {
             return None;
         }
         progress.is_busy = true;
@@ -179,7 +183,7 @@ impl Program for Repeated {
     }
 
     fn iterations_done(&self, progress: &Progress) -> Option<u64> {
-        Some(progress.finished_tasks.div_ceil(2))
+        Some(progress.finished_tasks / 2)
     }
 
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {

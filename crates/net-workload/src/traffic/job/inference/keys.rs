@@ -36,7 +36,8 @@ pub struct ServingKeys {
     batch: Option<u64>,
     /// The most tokens of prompts in a pass. A longer prompt has a pass to itself. Default: 8,192 × `parallel.expert`.
     batch_tokens: Option<u64>,
-    /// The rate at which a rank reads its weights and its KV cache. Default: a byte for each 200 of `host.flops`.
+    /// The rate at which a rank reads its weights and its KV cache. Default: `host.memory_bandwidth`, or else a byte for
+    /// each 200 of `host.flops`.
     memory_bandwidth: Option<Bandwidth>,
 }
 
@@ -46,7 +47,7 @@ impl Inference {
         entry: &mut Blueprint,
     ) -> Result<Self, Invalid> {
         let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
-        choice::check_servers(shape.algorithm, entry)?;
+        shape.algorithm.check(entry)?;
         entry.require_flops()?;
         entry.check_shared_endpoints()?;
         let instances = given.instances(&shape, &model, entry)?;
@@ -66,15 +67,23 @@ impl Inference {
             [Tensor, Expert].map(|kind| Layout::new(grid.groups(grid.axis(&[kind]), ranks), entry));
         let vectors =
             (0..=most_tokens.ilog2()).map(|power| model.bytes(f64::from(1 << power) * model.hidden));
-        let sums = Vec::from_iter(
-            vectors.map(|it| choice::preferring(shape.algorithm, Operation::Allreduce, it, &tensor, entry)),
-        );
+        let sums = Vec::from_iter(vectors.map(|it| {
+            choice::preferring(
+                shape.algorithm.of(Operation::Allreduce),
+                Operation::Allreduce,
+                it,
+                &tensor,
+                entry,
+            )
+        }));
         let route =
-            choice::preferring(Some(Algorithm::Direct), Operation::Alltoall, sums[0].vector, &expert, entry);
-        let taken = sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| it.algorithm);
-        choice::ignore_unless_taken(shape.algorithm, taken, entry);
+            choice::preferring(Some(Algorithm::Direct), Operation::Alltoall, sums[0].vector, &expert, entry)
+                .posted_by_gpus();
+        let taken =
+            sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| (it.operation, it.algorithm));
+        shape.algorithm.ignore_unless_taken(taken, entry);
         let operation_time = entry.host_costs().computing(1.0);
-        let byte_time = match given.memory_bandwidth {
+        let byte_time = match given.memory_bandwidth.or(entry.host_costs().memory_bandwidth) {
             Some(rate) => {
                 BIT_PICOSECONDS_PER_BYTE as f64 / keys.within("memory_bandwidth", rate, BANDWIDTHS)?.0 as f64
             }
@@ -107,6 +116,9 @@ impl ServingKeys {
             shape.parallel.or(shape.preset.map(Preset::inference::<ModelKeys>).unwrap_or_default().parallel);
         if parallel.data.take().is_some() {
             entry.ignore("parallel.data", "there are as many instances as the endpoints hold");
+        }
+        if parallel.sequence.is_some() {
+            entry.ignore("parallel.sequence", "only training splits a sequence");
         }
         if parallel.context.is_some_and(|ranks| ranks != 1) {
             return Err(keys.invalid(
