@@ -40,6 +40,8 @@ What remains is an instant: a process can be paused between its look and its nex
 So the commit is still one rename, that of the file which readers go by. The draft is the turn, since its lock is in it. It is the spare links, since it keeps a link to each file until the end. It is also what a new owner takes away.
 A verdict, its copies, a partial result and a single file all go through `Draft::publish`, and so does putting a removed file back. Receipts are synced once for a publication, where they were synced for the tables and then for each file.
 
+**A wrong guess:** that a file can always move from one folder to the next. Landlock forbids that, and a test that uses it for another purpose never got its result. There the files are copied.
+
 The review that asked for this expected 1,800 lines to go. **None did.** It took receipts and set-aside folders for imitations of a commit, and they are not:
 
 - Receipts tell warpsim's files from the user's edits, in folders that earlier releases wrote too. A fresh subfolder could be edited just as well.

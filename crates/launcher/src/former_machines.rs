@@ -12,7 +12,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, timeouts};
-use warpsim_run_folder::Lock;
+use warpsim_run_folder::{LOCK, Lock};
 use warpsim_transport::Hosts;
 
 use super::Fleet;

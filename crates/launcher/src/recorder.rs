@@ -13,7 +13,7 @@ use warpsim_cluster::{
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Memory, Note, timeouts};
-use warpsim_run_folder::{fence, note_removal, write_privately};
+use warpsim_run_folder::{fence, note_removal};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 

@@ -18,7 +18,7 @@ use crate::job_file::{self, removed};
 use crate::names::{EARLIER_FILES, FINAL_FILES, JOB, TABLES};
 use crate::receipts::{self, Receipts};
 use crate::turn::{self, Turn};
-use crate::{Publication, note_removal, rename, write_once};
+use crate::{Publication, note_removal, write_once};
 
 /// Outputs that are to appear together, in the order in which they were added. Dropping it leaves nothing.
 pub struct Draft {
@@ -152,7 +152,7 @@ impl Draft {
                 own::require(&receipts::make_subfolder(out, TABLES)?, 0)?;
             }
             receipts::require_outputs(out, &[&output.name])?;
-            unless_absent(rename(&from, &out.join(&output.name)))
+            unless_absent(self.turn.reveal(&from, &output.name))
         };
         // Whoever withdraws tables removes their folder if it is empty.
         name().transpose().or_else(|| name().transpose()).unwrap_or_else(|| Err(removed("its draft")))

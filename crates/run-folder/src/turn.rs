@@ -15,7 +15,7 @@ use warpsim_store::{entries_of, is_absent, own, unless_absent};
 
 use crate::atomic::{draft_of, drafted_name};
 use crate::names::{EARLIER_FILES, FINAL_FILES, JOB, PARTIAL, TABLES};
-use crate::{Lock, Publication, receipts, rename};
+use crate::{Lock, Publication, receipts, rename, write_and_place};
 
 /// One writer's right to publish. It ends when this is dropped, or its process does.
 pub(crate) struct Turn {
@@ -68,10 +68,25 @@ impl Turn {
     }
 
     fn revoke_earlier(&self) -> io::Result<()> {
-        let mut earlier = turns_in(&self.out)?.into_iter().filter(|&(time, _)| Some(time) < self.time);
-        earlier.try_for_each(|(_, draft)| {
-            unless_absent(rename(&draft, &draft_of(&self.draft, "revoked"))).map(drop)
-        })
+        for (_, draft) in turns_in(&self.out)?.into_iter().filter(|&(time, _)| Some(time) < self.time) {
+            let revoked = draft_of(&self.out, PARTIAL);
+            unless_absent(rename(&draft, &revoked))?;
+            _ = fs::remove_dir_all(revoked);
+        }
+        Ok(())
+    }
+
+    /// Gives a file of the draft its name. It is copied where no file can change its folder, as under Landlock.
+    pub fn reveal(&self, from: &Path, name: &str) -> io::Result<()> {
+        let to = self.out.join(name);
+        match (rename(from, &to), to.parent().zip(to.file_name())) {
+            (Err(error), Some((folder, name))) if error.kind() == io::ErrorKind::CrossesDevices => {
+                let copy = |to: &mut fs::File| io::copy(&mut own::open(from)?, to).map(drop);
+                let place = |copy: &Path, to: &Path| from.metadata().and_then(|_| rename(copy, to));
+                write_and_place(folder, &name.to_string_lossy(), copy, place)
+            }
+            (renamed, _) => renamed,
+        }
     }
 
     /// Removes what must not be beside the output that commits a draft.
@@ -93,7 +108,10 @@ impl Turn {
 
     /// Removes an output, unless this turn has been taken away.
     pub fn withdraw(&self, name: &str) -> io::Result<()> {
-        receipts::withdraw_by(&self.out, name, |file| rename(&file, &self.draft.join("withdrawn")))
+        receipts::withdraw_by(&self.out, name, |file| match rename(&file, &self.draft.join("withdrawn")) {
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => fs::remove_file(file),
+            renamed => renamed,
+        })
     }
 
     /// Gives the cause of a partial result's failure, if that is a later writer.
