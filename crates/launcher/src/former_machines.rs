@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
-    Folder, LOCK, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in,
-    saved_name, say_if_slow,
+    Folder, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in, saved_name,
+    say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, timeouts};
-use warpsim_store::Lock;
+use warpsim_run_folder::{LOCK, Lock};
 use warpsim_transport::Hosts;
 
 use super::Fleet;

@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::HostId;
-use warpsim_cluster::{Edits, Folder, write_privately};
+use warpsim_cluster::{Edits, Folder};
 use warpsim_model::Time;
 use warpsim_recovery::RosterVersion;
+use warpsim_run_folder::write_privately;
 use warpsim_store::own;
 use warpsim_transport::{HostName, Hosts};
 

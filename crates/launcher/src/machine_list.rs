@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::{HostId, RunId};
-use warpsim_cluster::write_privately;
 use warpsim_recovery::COPIES;
+use warpsim_run_folder::write_privately;
 use warpsim_store::own;
 
 use super::fleet::Fleet;
