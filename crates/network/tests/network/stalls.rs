@@ -65,7 +65,7 @@ fn a_short_packet_does_not_shrink_nsccs_window() {
 fn a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant() {
     let job = under(&leaves_and_spines(4, "100Gbps"), "uet", "rccc")
         .with("links.latency.global = '250ns'")
-        .traffic("kind = 'allreduce', size = '64KiB', iterations = 2");
+        .traffic("kind = 'allreduce', algorithm = 'direct', size = '64KiB', iterations = 2");
     let [usual, patient] =
         ["", "transport.retransmit_after = '10ms'"].map(|keys| microseconds(&job.with(keys).run(), 0));
     assert_eq!(usual, patient, "nothing is lost, so no timeout should matter");
