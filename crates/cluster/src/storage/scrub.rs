@@ -225,7 +225,5 @@ async fn ask_for_record(
     host: HostId,
     id: CheckpointId,
 ) -> Result<Option<SoundCopy>, Failure> {
-    let mut link = bulk::open(context, host, Request::GetRecord(id)).await?;
-    let commit = record_transfer::receive(&mut link).await.map_err(|_| Failure::Unreachable(host))??;
-    Ok((commit.checkpoint == id).then_some(SoundCopy::Record(commit)))
+    Ok(record_transfer::ask(context, host, id).await?.map(SoundCopy::Record))
 }

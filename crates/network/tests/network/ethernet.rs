@@ -296,7 +296,7 @@ fn every_transport_gets_everything_through_lossy_links() {
 fn hellos_lead_round_a_dead_switch_and_without_them_its_flows_are_given_up() {
     let study = together(&tree().with(ROCE), "kind = 'shift', by = 4, size = '120kB'")
         .with("transport.retransmit_after = '50us'")
-        .fault("kind = 'router-down', router = 8, at = '3us'");
+        .fault("kind = 'router-down', router = 8, at = '3us', silent = true");
     assert!(study.with(HELLO).run().delivered_everything());
     let outcome = study.run();
     assert!(outcome.json["outcome"] == "lossy" && outcome.rows("messages", ["bytes"]).len() == 32);
@@ -392,9 +392,11 @@ fn a_transport_that_needs_what_the_switch_lacks_is_warned_of_by_key() {
 }
 
 #[test]
-fn a_flow_uses_all_planes_unless_its_load_balancing_pins_it() {
-    for (balancing, planes) in [("reps", 4), ("oblivious", 4), ("ecmp", 1)] {
-        let study = tree().with(&format!("topology.planes = 4\ntransport.load_balancing = '{balancing}'"));
+fn a_flow_uses_all_planes_unless_it_has_one_connection_that_is_pinned() {
+    for (balancing, planes) in
+        [("'reps'", 4), ("'oblivious'", 4), ("'ecmp'", 4), ("'ecmp'\ntransport.connections = 1", 1)]
+    {
+        let study = tree().with(&format!("topology.planes = 4\ntransport.load_balancing = {balancing}"));
         let run = one_flow(&study, 4000).run();
         assert_near(end(&run), (4000 / planes * PACKET_PS) as f64, 0.03);
     }

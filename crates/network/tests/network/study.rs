@@ -51,7 +51,7 @@ pub fn every_design() -> Vec<Study> {
              endpoints_per_router = 2, global_links_per_router = {globals} }}"
         )
     };
-    let direct = ["minimal", "spray", "adaptive", "two-choices"];
+    let direct = ["minimal", "destination", "spray", "adaptive", "two-choices"];
     let by_waypoints = ["valiant", "ugal"];
     let with_waypoints = [
         DRAGONFLY.to_owned(),
@@ -275,6 +275,11 @@ impl Outcome {
 
     pub fn count(&self, path: &str) -> u64 {
         self.real(path) as u64
+    }
+
+    /// Whether it says that its waits grew, or may have.
+    pub fn warns_of_growth(&self) -> bool {
+        self.warns_of("saturated") || self.warns_of("not_steady")
     }
 
     pub fn warns_of(&self, code: &str) -> bool {
