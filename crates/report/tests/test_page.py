@@ -96,7 +96,7 @@ def test_each_job_has_its_iteration_time_and_a_timeline_under_its_name(run, repo
     folder = run("jobs", scenario=ROOT / "examples/two-jobs.toml")
     page, job = report(folder), network(folder)["traffic"][0]
     cells = card(page, "Iterations").locator("td").all_text_contents()
-    assert cells[:3] == ["experts (training)", "32", f"{job['iteration_time_ps'] / 1e6:.3g} µs"]
+    assert cells[:4] == ["experts (training)", "32", f"{job['collective_count']:,}", f"{job['iteration_time_ps'] / 1e6:.3g} µs"]
     states = [state for rank in traces(page, "Timeline of experts")[0]["z"] for state in rank]
     computing = sum(state in (1, 2) for state in states) / len(states)
     assert computing == pytest.approx(job["computing_ps"] / job["iteration_time_ps"], abs=0.01)

@@ -236,6 +236,8 @@ def test_a_real_steps_parts_add_up_and_a_job_that_fits_no_gpu_is_flagged(run: Ru
     page, job = report(folder), network(folder)["traffic"][0]
     assert "out of memory" in rows(page, "Iterations")[0][""]
     bars = {bar["name"]: bar["x"][0] for bar in traces(page, "Where an iteration's time goes") if bar["y"][0] == 0}
+    shown = [[row[key] for key in ("operation", "algorithm")] for row in rows(page, "Collectives")]
+    assert job["collectives"] and all([it["operation"], it["algorithm"]] in shown for it in job["collectives"])
     kind, longest = max(job["exposed_by_kind_ps"].items(), key=lambda pair: pair[1])
     shares = [bars[name] / sum(bars.values()) for name in ("computing", f"exposed: {kind}")]
     assert shares == pytest.approx([part / job["iteration_time_ps"] for part in (job["computing_ps"], longest)])

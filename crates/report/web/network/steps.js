@@ -28,6 +28,8 @@ const TOKEN_RATE = ["tokens/s", (job) => (job.tokens_per_second ? Math.round(job
 function iterationsCard(entries) {
   const columns = [
     ["ranks", (job) => job.ranks, count],
+    // Earlier releases have this count in place of the list.
+    ["collectives", (job) => job.collective_count ?? job.collectives, count],
     ["iteration time", (job) => job.iteration_time_ps, time],
     ["computing", (job) => job.computing_ps, time],
     ["bubble", (job) => job.bubble_ps, time],
