@@ -44,3 +44,4 @@ optimises across a crate's own units. An earlier trial that was 28% slower had 6
   That can't move without changing `Model`, so it is no pure move. It goes with the trait for fast paths.
 - `ModelKind::of::<Network>()` still works, and is slow to build. A test of `TypeId` inside it would not help: both branches are compiled.
 - Items that were `pub(crate)` are now `pub`, and hidden from the documentation. The compiler no longer says when one of those falls out of use.
+- This toolchain has neither Miri nor a sanitiser. The tests of the lists, the buckets and the shared heap's arenas pass under Valgrind's memcheck, which sees nothing within a heap of our own.

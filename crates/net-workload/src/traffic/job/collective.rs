@@ -9,7 +9,6 @@ use warpsim_model::{Bytes, Portable, Time};
 
 use super::axes;
 use super::in_network;
-use super::library::gpu::Protocol;
 use super::part::Part;
 use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
@@ -87,6 +86,19 @@ pub enum Algorithm {
     NvlsTree,
     /// Both ways along all axes of a torus, mesh or HyperX at once, in a group that fills a box.
     Axes,
+}
+
+/// How a [GPU library](super::library::gpu) moves its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
+#[serde(rename_all = "kebab-case")]
+pub enum Protocol {
+    /// The full rate, and the slowest hops.
+    Simple,
+    Ll128,
+    /// The quickest hops, but half of its bytes are flags.
+    Ll,
+    /// An all-to-all whose messages the GPUs post themselves, as kernels for experts do.
+    Device,
 }
 
 impl Operation {
@@ -308,7 +320,15 @@ impl Collective {
         let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
         let only = match (self.operation, self.algorithm) {
             (_, InNetwork) => Exchange::InNetwork(self.in_network().expect("that is its algorithm")),
-            (_, Axes) => return self.spread.axes.phases(self.operation, self.vector),
+            (_, Axes) => {
+                let phases = self.spread.axes.phases(self.vector);
+                let is_wanted =
+                    |phase: &Phase| self.operation != if phase.reduces { Allgather } else { ReduceScatter };
+                return phases
+                    .filter(|(_, phase)| is_wanted(phase))
+                    .map(|(stride, phase)| (Axis { stride }, phase))
+                    .collect();
+            }
             (_, RailTree | Nvls | NvlsTree) => {
                 Exchange::RailTrees(self.rail_trees().expect("that is its algorithm"))
             }
