@@ -164,6 +164,8 @@ Some things that the entries take for granted:
 - [The model's version 30](version-30.md): the kept results, and what the fixes of 0.2.1 cost.
 - [The model's version 31](version-31.md): the same for 0.2.2.
 - [The model's version 32](version-32.md): the same for 0.2.3.
+- [The model's version 33](version-33.md): the same for 0.3.0.
+- [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.

@@ -93,13 +93,3 @@ fn a_first_start_knows_a_bare_mount_point_by_its_unit_of_systemd() {
     run.finish().ends_with(1, "is not mounted");
 }
 
-/// Expected to fail: to a host with an empty disk, it is an empty store.
-#[test]
-#[should_panic(expected = "it has gone back")]
-fn a_first_start_knows_a_bare_mount_point_that_nothing_lists() {
-    let desk = Desk::new();
-    desk.run("--workers 1 --until 10us --store shared --out out");
-    desk.shell("rm -r out; mv shared unmounted; mkdir shared");
-    let again = desk.call("run design.toml --json --workers 1 --until 5us --store shared --out out");
-    assert!(!again.times("commit").contains(&5), "it has gone back");
-}

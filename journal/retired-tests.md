@@ -1,0 +1,28 @@
+# Tests and scripts that 0.3.0 retired or changed
+
+A script of the customer's must go on holding. One that is only about a deleted mechanism retires, and one whose set-up a new design breaks is ported. This is the list.
+
+## The customer's scripts
+
+| script | fate |
+| --- | --- |
+| `default-algorithm-misjudges-ranks-that-are-dealt-round`, `default-ignores-faster-tiers`, `default-is-far-from-direct-above-128-ranks` | Retired. They compare a default with the best named algorithm, and the default is now what a library would choose. |
+| `rccc-waits-a-timeout-for-a-grant…` | Ported. Its control relied on the old default algorithm. With `algorithm = "direct"` it holds with the old figures, and `a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant` names that. |
+
+## Our own tests
+
+| tests | what became of them, and why |
+| --- | --- |
+| `default_algorithms.rs`, `laws_of_algorithms.rs`, and seven comparisons of a default with the best algorithm | Retired with the estimator. Tests that meant one algorithm now name it. |
+| Eight tests of units and cells that were guessed from a file's words | Retired with the guessing. What they accepted is refused, and two tests hold the refusals. |
+| Two tests of the warning for a mirrored wiring | They test the refusal, and `both_ways`. |
+| Five tests of faults that nobody notices | They say `silent = true`, and are otherwise unchanged. |
+| `a_first_transfer_that_takes_waypoints_does_not_wait_for_its_window` | Retired with the first window that read the routing. The transfer takes 58 µs, and 47 with a wide window. **This is a loss.** |
+| `short_transfers_that_take_waypoints_under_nscc…` | It gives `transport.window`. By default it takes 307 µs, and took 235. **This is the same loss.** |
+| `a_receiver_grants_all_its_planes…` | It gives `connections = 1`. With the new default of four, it trims over 10%. |
+| Tests of training's and collectives' times | Their values follow the model: causal attention, a token sent once to a rank, the output layer, and a computation in the last iteration. |
+| Tests of `not_steady` on lists and services | They follow the one test of overload. The cases that must not warn exclude both warnings. |
+| Three tests that counted a store's files | They demand exactly one checkpoint for each start, which is what the token costs. |
+| The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
+| Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |
+| Expected failures of limits that no design can lift | Removed. Each limit stands once in the guides. |
