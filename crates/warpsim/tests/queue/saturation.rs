@@ -83,6 +83,7 @@ fn an_inference_job_serves_what_its_processors_its_link_or_its_batches_allow() {
     let by_link = 2.0 * 1e9 / 8.0 / (2048.0 * 2048.0 * 2.0);
     // A pass reads the weights and eight caches, at a byte for each 200 operations.
     let by_batches = 2.0 * 8.0 / 199.0 * 5.5e14 / 400.0 / (weights + 8.0 * 2148.0 * 2048.0);
+    let host = "--set host.flops=5.5e14 --set host.memory_bandwidth=2750GB/s";
     for (flags, limit) in [
         ("", by_processors),
         ("--set links.bandwidth=1Gbps --set transport.retransmit_after=100s", by_link),
@@ -92,7 +93,7 @@ fn an_inference_job_serves_what_its_processors_its_link_or_its_batches_allow() {
         let output = saturate(
             &workdir,
             "inference",
-            &format!("--set traffic.0.layers=1 --set traffic.0.parallel.tensor=1 {flags}"),
+            &format!("--set traffic.0.layers=1 --set traffic.0.parallel.tensor=1 {host} {flags}"),
         );
         assert!(output.status.success(), "{output:?}");
         let answer: Value = serde_json::from_str(&workdir.read("out/saturation.json")).unwrap();
