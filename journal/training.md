@@ -48,6 +48,7 @@ It does that once for each distinct set of stages that have stragglers. A stage 
 
 Dividing the rest by kind has no exact answer. Counting each wait for a neighbouring stage as `pipeline` would blame the fabric for a slow tensor group.
 So waits inside a pass are stretched by the ideal pipeline's time over its busy time, and `pipeline` gets only what is left.
+At first `data` had only the first stage's losses. In `examples/llama3.toml` without interleaving, that left 105 ms to a pipeline whose sends take next to nothing: overlapped gradients slow the last micro-batch at each stage in turn.
 
 ## A preset's output layer
 

@@ -105,6 +105,21 @@ fn a_slow_tensor_group_is_blamed_for_the_other_stages_waits_too() {
 }
 
 #[test]
+fn gradients_that_slow_every_stage_are_not_blamed_on_the_pipeline() {
+    for sharding in ["none", "optimizer", "full"] {
+        let keys = format!(
+            "layers = 16, batch = 8, sharding = '{sharding}', parallel = {{ data = 2, pipeline = 4 }}"
+        );
+        let run = training(&keys).with("host.library.overlap_cost = 0.45\ntransport.mtu = '8KiB'").run();
+        assert!(
+            exposed(&run, "pipeline") < 0.25 * exposed(&run, "data"),
+            "{sharding}: {}",
+            run.json["traffic"]
+        );
+    }
+}
+
+#[test]
 fn computing_belongs_to_each_iteration_of_a_collective() {
     let alone =
         switch(4).traffic("kind = 'allreduce', size = '1MiB'").run().real("traffic/0/iteration_time_ps");

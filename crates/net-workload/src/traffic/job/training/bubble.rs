@@ -8,6 +8,7 @@ use warpsim_model::Time;
 
 use super::executor::{Pace, Progress};
 use super::plan::Training;
+use super::recipe::Sharding;
 use crate::traffic::job::program::Task;
 use crate::traffic::job::split::Split;
 use crate::traffic::job::transformer::grid::KINDS;
@@ -37,11 +38,15 @@ impl Training {
         let for_network = (all - (ideal.busy - split.computing as f64)).max(0.0);
         let stretch = if ideal.busy > 0.0 { ideal.mean / ideal.busy } else { 1.0 };
         let [tensor, context, expert] = in_passes.map(|lost| lost / all * for_network * stretch);
-        let data = (lost(Data) - (ideal.slowest - ideal.mean)).max(0.0);
-        let known = tensor + context + expert + data;
-        let pipeline = if self.pipeline.stages > 1 { (exposed - known).max(0.0) } else { 0.0 };
+        let of_data = if self.sharding == Sharding::Full { stretch } else { 1.0 };
+        let mut data = (lost(Data) - (ideal.slowest - ideal.mean)).max(0.0) * of_data;
+        let mut pipeline = 0.0;
+        if self.pipeline.stages > 1 {
+            let left = (exposed - tensor - context - expert).max(0.0);
+            (data, pipeline) = (data.min(left), (left - data).max(0.0));
+        }
 
-        let scale = exposed / (known + pipeline).max(1.0);
+        let scale = exposed / (tensor + context + expert + data + pipeline).max(1.0);
         let mut parts = [tensor, context, expert, data, pipeline].map(|part| (part * scale) as u64);
         let rounded_off = split.exposed() as i64 - parts.iter().sum::<u64>() as i64;
         let largest = parts.iter_mut().max().expect("there are five");

@@ -15,6 +15,8 @@ pub struct Clock {
     since: Time,
     /// By [`Kind`]: the time that it has waited, or lost while it computed.
     pub lost: [Time; 5],
+    /// The part of that which weights and gradients have cost it while it computed.
+    pub slowed_by_data: Time,
     /// What it has lost while it computed, and has yet to make up for.
     debt: Time,
     tolerance: Time,
@@ -35,6 +37,7 @@ impl Clock {
         if let Some(kind) = beside {
             let lost = Time((elapsed.0 as f64 * cost) as u64);
             self.lost[kind as usize] += lost;
+            self.slowed_by_data += if kind == Kind::Data { lost } else { Time::ZERO };
             self.debt += lost;
         }
     }

@@ -23,6 +23,7 @@ use warpsim_model::{Bytes, Random, Summary, Time, Warning};
 
 use self::executor::{Pace, Progress};
 use self::plan::Training;
+use self::recipe::Sharding;
 use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
 use super::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
@@ -114,13 +115,16 @@ impl Program for Training {
         Some((rank, self.member(group, (place + 1) % self.grid.group_size(axis))))
     }
 
-    /// Only the first stage's waits for weights and gradients count. It begins and ends an iteration, and the others wait
-    /// for theirs in its shadow.
+    /// Only the first stage's waits for weights and gradients count: it begins and ends an iteration, and the others wait in
+    /// its shadow. But if those move once, they slow the first and the last micro-batch at every stage in turn.
     fn close(&self, progress: &Progress, tally: &mut Tally) {
-        for (kind, lost) in (0..).zip(progress.clock.lost) {
-            if kind != Data as u8 || self.grid.place(Pipeline, progress.rank) == 0 {
-                *tally.sums.at(LOST + kind) += lost.0.div_ceil(1000);
-            }
+        let mut lost = progress.clock.lost;
+        if self.grid.place(Pipeline, progress.rank) > 0 {
+            lost[Data as usize] =
+                if self.sharding == Sharding::Full { Time::ZERO } else { progress.clock.slowed_by_data };
+        }
+        for (kind, lost) in (0..).zip(lost) {
+            *tally.sums.at(LOST + kind) += lost.0.div_ceil(1000);
         }
     }
 
