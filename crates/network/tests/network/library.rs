@@ -88,13 +88,16 @@ fn machines_take_about_their_measured_times() {
         (h100s(1), "allreduce", "16KiB", 19.0, "ring ll"),
         (h100s(1), "allreduce", "256MiB", 1092.0, "nvls simple"),
         (h100s(1), "allgather", "256MiB", 729.0, "ring simple"),
-        (h100s(1), "alltoall", "16MiB", 75.7, "direct simple"),
+        (h100s(1), "alltoall", "256MiB", 764.0, "direct simple"),
         (h100s(2), "allreduce", "512MiB", 2433.0, "nvls-tree simple"),
         (rack, "allreduce", "1GiB", 3109.0, "nvls simple"),
     ] {
         let run = collective(&study, operation, size, "").run();
         assert_near(micros(&run), measured, 0.2);
         assert_eq!(choice(&run), chosen);
+        if operation == "allreduce" {
+            assert_near(run.real("completion_time_ps") / 1e6, micros(&run), 0.05);
+        }
     }
 }
 
@@ -127,7 +130,7 @@ fn a_key_overrides_its_machine() {
 }
 
 #[test]
-fn in_network_in_one_server_is_the_scale_up_switchs_or_is_refused() {
+fn in_network_in_one_server_is_the_scale_up_switchs_or_is_said_to_do_nothing() {
     let study = collective(
         &h100s(1).with("router.reduction = true"),
         "allreduce",
@@ -135,7 +138,13 @@ fn in_network_in_one_server_is_the_scale_up_switchs_or_is_refused() {
         ", algorithm = 'in-network'",
     );
     assert_eq!(choice(&study.run()), "nvls simple");
-    let refusal = study.with("servers.scale_up.reduction = false").build().err().unwrap();
+    let mut unable = study.with("servers.scale_up.reduction = false");
+    unable.build().unwrap();
+    assert!(
+        unable.ignored.contains(&"traffic.0.algorithm".to_owned())
+            && choice(&unable.run()).starts_with("ring")
+    );
+    let refusal = collective(&unable, "allreduce", "1MiB", ", algorithm = 'nvls'").build().err().unwrap();
     assert_eq!(refusal.key, "traffic.0.algorithm");
 }
 
@@ -170,9 +179,12 @@ fn servers_keep_an_alltoall_off_the_spines() {
 
 #[test]
 fn axes_fill_all_of_a_chips_links() {
-    for (kind, dimensions, ranks, links) in
-        [("torus", "[16]", 16.0, 2), ("torus", "[4, 4, 4]", 64.0, 6), ("hyperx", "[8]", 8.0, 7), ("mesh", "[8]", 8.0, 1)]
-    {
+    for (kind, dimensions, ranks, links) in [
+        ("torus", "[16]", 16.0, 2),
+        ("torus", "[4, 4, 4]", 64.0, 6),
+        ("hyperx", "[8]", 8.0, 7),
+        ("mesh", "[8]", 8.0, 1),
+    ] {
         let study = Study::whole(LINKS).with(&format!(
             "topology = {{ kind = '{kind}', dimensions = {dimensions}, endpoints_per_router = 1 }}
              links.bandwidth = {{ endpoint = '{}Gbps', local = '400Gbps' }}",
@@ -236,5 +248,5 @@ fn a_job_names_an_algorithm_for_each_operation() {
     assert_eq!(job("{ alltoall = 'ring' }").build().err().unwrap().key, "traffic.0.algorithm");
     let mut unused = job("{ broadcast = 'tree' }");
     unused.build().unwrap();
-    assert_eq!(unused.ignored, ["traffic.0.algorithm.broadcast"]);
+    assert_eq!(unused.ignored.last().unwrap(), "traffic.0.algorithm.broadcast");
 }

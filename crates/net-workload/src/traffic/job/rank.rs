@@ -248,8 +248,10 @@ impl<P: Program> Turn<'_, P> {
                     false
                 }
                 Task::Collective { collective, .. } => {
-                    let launch =
-                        self.library.filter(|_| collective.ranks > 1).map_or(Time::ZERO, |it| it.launch);
+                    let launch = self
+                        .library
+                        .filter(|_| collective.ranks > 1)
+                        .map_or(Time::ZERO, |it| it.lead(&collective));
                     self.is_done_at_once(collective.preparation(self.costs).saturating_add(launch), running)
                 }
                 Task::Send { to, size, tag } => {
@@ -329,8 +331,8 @@ impl<P: Program> Turn<'_, P> {
         };
         if collective.is_sliced() {
             let awaited = self.send_in_slices(&step, group, tag)?;
-            // A rank that ran ahead would take bandwidth from the chunks that are waited for.
-            if self.slices.count(step.size) > 1 && collective.spread.per_server == 1 {
+            if self.slices.are_paced && self.slices.count(step.size) > 1 && collective.spread.per_server == 1
+            {
                 let busiest = step.size * u64::from(2 * (collective.ranks - 1).min(2));
                 running.sent_at = self.host.now() + self.host.bandwidth().time_for(busiest);
             }
@@ -387,10 +389,12 @@ impl<P: Program> Turn<'_, P> {
             work = self.rank.reducing_until - self.host.now();
         }
         work = work.max(running.sent_at.max(self.host.now()) - self.host.now());
-        if let (Some(library), Task::Collective { collective, .. }) = (self.library, &running.task) {
+        running.step += 1;
+        if let (Some(library), Task::Collective { collective, .. }) = (self.library, &running.task)
+            && running.step().is_some()
+        {
             work = work.saturating_add(library.hop(collective));
         }
-        running.step += 1;
         self.is_done_at_once(work, *running)
     }
 
