@@ -41,3 +41,4 @@ mod transformer;
 
 pub use self::pattern::{Job, Ranks};
 pub(super) use self::program::{News, Program, Task};
+pub(super) use self::rank::NOTICE_TAGS;
