@@ -16,6 +16,23 @@ pub fn longest(network: &Network) -> Option<(Time, EndpointId, EndpointId)> {
     [middle, last].into_iter().filter_map(|to| Some((idle(from, to, network)?.time, from, to))).max()
 }
 
+/// The longest among some evenly spread endpoints. An imported graph may have near ones in the middle and at the end, and on a
+/// rail-only fabric those may have no path.
+pub fn longest_of_many(network: &Network) -> Time {
+    const DESTINATIONS: u32 = 31;
+    let (endpoints, numbering) = (network.topology.shape().endpoints, &network.placement.numbering);
+    let step = (endpoints / DESTINATIONS).max(1) as usize;
+    let pairs = [0, endpoints / 2, endpoints - 1]
+        .into_iter()
+        .flat_map(|from| (0..endpoints).step_by(step).map(move |to| [from, to]));
+    let time = |pair: [u32; 2]| {
+        let [from, to] = pair.map(|nth| numbering.nth(nth));
+        let gateway = network.servers.through_switch(from, to).unwrap_or(from);
+        Some(idle(Some(gateway).filter(|&it| it != to)?, to, network)?.time)
+    };
+    pairs.filter_map(time).fold(network.round_trip(), Time::max)
+}
+
 pub fn check(network: &Network, inputs: &mut dyn Inputs) {
     let rto = network.transport.rto(0);
     if let Some((time, from, to)) = longest(network)

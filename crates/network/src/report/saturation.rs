@@ -11,6 +11,7 @@ use super::backlog::{self, Backlog};
 use super::overload::{Chance, Reading, Verdict, judge};
 use super::totals::Totals;
 use crate::Network;
+use crate::design::round_trip;
 use crate::ids::EntryId;
 use crate::link_layer::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::report::rounding::roughly;
@@ -195,7 +196,7 @@ impl Traffic<'_> {
     /// The picoseconds that the longest path takes while it is empty.
     fn crossing(&self) -> f64 {
         let in_server = self.network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
-        (self.network.round_trip().0 / 2 + in_server.0) as f64
+        (round_trip::longest_of_many(self.network).0 / 2 + in_server.0) as f64
     }
 
     /// Those for which a packet waits that a fault or a lossy link has lost, if any has.

@@ -9,7 +9,7 @@ use crate::generator::{rail_only, remove_nulls};
 use crate::trial::Trial;
 
 /// The share of its bound's bandwidth that a collective must reach. It is lower for a chain, which has to fill, and
-/// on a rail-only fabric, where a ring may have a hop that is stored and forwarded.
+/// where servers forward, as on a rail-only fabric they must: a ring may then have a hop that is stored and forwarded.
 const SHARE: f64 = 0.9;
 const LOWER_SHARE: f64 = 0.85;
 
@@ -25,7 +25,9 @@ pub fn check(trial: &Trial) -> &'static str {
     keys["links"] =
         json!({ "bandwidth": format!("{gbps}Gbps"), "latency": { "endpoint": "20ns", "global": "50ns" } });
     let scale_up = format!("{}Gbps", gbps * planes * size * dice.number(2..=4));
-    keys["servers"]["scale_up"] = json!({ "bandwidth": scale_up, "latency": dice.time(0..=100) });
+    let forwards = Dice::new(trial.seed, "forwarding").chance(0.5);
+    keys["servers"]["scale_up"] =
+        json!({ "bandwidth": scale_up, "latency": dice.time(0..=100), "forwarding": forwards });
 
     let ranks = ranks(dice, servers, size);
     let mut by_server = BTreeMap::<u64, u64>::new();
@@ -59,11 +61,12 @@ pub fn check(trial: &Trial) -> &'static str {
     keys["traffic"][0]["algorithm"] = json!("multi-ring");
     let time = time_of("bound", &keys);
     let bound = vectors * (packets * (MTU + HEADER) * 8000) as f64 / (nics * planes * gbps) as f64;
-    let share = if ["broadcast", "reduce"].contains(&operation) || keys["topology"]["kind"] == "graph" {
-        LOWER_SHARE
-    } else {
-        SHARE
-    };
+    let share =
+        if ["broadcast", "reduce"].contains(&operation) || forwards || keys["topology"]["kind"] == "graph" {
+            LOWER_SHARE
+        } else {
+            SHARE
+        };
     assert!((share..=1.0).contains(&(bound / time)), "{operation} takes {time} ps, and its bound is {bound}");
     assert!(
         bound / default >= share,

@@ -43,6 +43,9 @@ fn lone_message(dice: &mut Dice, trial: &Trial) {
     let is_mixed = keys["links"]["bandwidth"].is_object() || keys["topology"]["kind"] == "graph";
     let flit = keys["router"]["flit"].as_str().filter(|_| is_mixed);
     let slack = flit.map_or(0, |flit| 320 * flit.parse::<Bytes>().unwrap().0);
+    // Packets that leave together for different planes start a picosecond apart.
+    let slack =
+        slack + keys["topology"]["planes"].as_u64().filter(|_| size > mtu).map_or(0, |planes| planes - 1);
     let keys = with_flow(keys, pair(dice, endpoints), size);
     let takes_idle_latency = (0..if has_choice { 30 } else { 1 }).any(|draw| {
         let run =
