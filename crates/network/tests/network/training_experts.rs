@@ -61,6 +61,8 @@ fn groups_stay_in_servers_that_they_fit_or_else_the_run_says_so() {
         ("batch = 15, experts = 3, parallel = { expert = 3, data = 5 }", true),
         ("batch = 6, experts = 3, parallel = { expert = 3, data = 2 }, endpoints.list = ['0-7']", true),
         ("batch = 1, parallel.tensor = 8", true),
+        ("batch = 12, experts = 6, parallel = { expert = 6, data = 2 }", false),
+        ("batch = 6, experts = 6, parallel.expert = 6, endpoints.list = ['0-5']", true),
     ] {
         let run = in_servers(keys).run();
         let sent = run.rows("messages", ["source", "destination"]);

@@ -83,6 +83,18 @@ fn waiting_for_a_straggler_or_a_busy_expert_is_no_communication() {
 }
 
 #[test]
+fn a_straggler_beside_a_busy_expert_hides_no_communication() {
+    let keys = "layers = 4, batch = 16, parallel = { expert = 8, pipeline = 2 }, experts = 16, expert_skew = 1, \
+                stragglers = { count = 1, slowdown = 2.0 }";
+    for seed in 1..=4 {
+        let [slow, fast] = ["1Gbps", "1000Tbps"]
+            .map(|rate| training(keys).with(&format!("seed = {seed}\nlinks.bandwidth = '{rate}'")).run());
+        let gain = slow.real("traffic/0/iteration_time_ps") - fast.real("traffic/0/iteration_time_ps");
+        assert_near(split(&slow)[2], gain, 0.05);
+    }
+}
+
+#[test]
 fn exposed_time_goes_to_the_kind_that_causes_it_and_is_what_an_ideal_network_would_gain() {
     for kind in KINDS {
         let keys = format!("layers = 4, batch = 4, experts = 2, overlap = [], parallel.{kind} = 2");

@@ -92,4 +92,3 @@ fn a_first_start_knows_a_bare_mount_point_by_its_unit_of_systemd() {
     let run = desk.spawn(command, "run design.toml --workers 1 --until 5us --store shared/runs --out out");
     run.finish().ends_with(1, "is not mounted");
 }
-

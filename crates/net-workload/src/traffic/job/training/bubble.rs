@@ -1,7 +1,7 @@
 //! Tells a job's bubble from its exposed communication, by running its pipelines again on a network that takes no time.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 
 use foldhash::HashMap;
 use warpsim_model::Time;
@@ -23,6 +23,9 @@ struct Ideal {
     /// How long the average stage computes, at the pace of its slowest rank.
     busy: f64,
 }
+
+/// The stages of a pipeline that have stragglers, each with the bits of the highest load of experts among those.
+type SlowStages = BTreeMap<u32, u64>;
 
 impl Training {
     /// `lost` is what ranks have lost to each kind in an iteration, on average.
@@ -55,12 +58,11 @@ impl Training {
     }
 
     fn ideal(&self) -> Ideal {
-        let mut slow_stages = BTreeMap::<u32, BTreeSet<u32>>::new();
+        let mut slow_stages = BTreeMap::<u32, SlowStages>::new();
         for rank in (0..self.stragglers.count as u32).map(|nth| self.order.at(nth)) {
-            slow_stages
-                .entry(self.grid.place(Data, rank))
-                .or_default()
-                .insert(self.grid.place(Pipeline, rank));
+            let [replica, stage, place] = [Data, Pipeline, Expert].map(|kind| self.grid.place(kind, rank));
+            let load = slow_stages.entry(replica).or_default().entry(stage).or_default();
+            *load = f64::from_bits(*load).max(self.loads[place as usize]).to_bits();
         }
         let (replicas, mut alike) = (self.grid.degree(Data), BTreeMap::new());
         for replica in 0..replicas {
@@ -81,8 +83,8 @@ impl Training {
     }
 
     /// The time of one pipeline, and how long its average stage computes. One rank stands for each stage.
-    fn run_ideally(&self, slow_stages: &BTreeSet<u32>) -> [f64; 2] {
-        let (stages, load) = (self.pipeline.stages, self.loads.iter().copied().fold(0.0, f64::max));
+    fn run_ideally(&self, slow_stages: &SlowStages) -> [f64; 2] {
+        let (stages, busiest) = (self.pipeline.stages, self.loads.iter().copied().fold(0.0, f64::max));
         let mut ranks =
             Vec::from_iter((0..stages).map(|stage| Progress::of(self.grid.moved(Pipeline, 0, stage))));
         let mut events = BinaryHeap::from_iter((0..stages).map(|stage| Reverse((Time::ZERO, stage, None))));
@@ -91,7 +93,10 @@ impl Training {
         let (mut end, mut busy) = (Time::ZERO, 0.0);
         while let Some(Reverse((now, stage, finished))) = events.pop() {
             let progress = &mut ranks[stage as usize];
-            let slowdown = if slow_stages.contains(&stage) { self.stragglers.slowdown } else { 1.0 };
+            let slow_load = slow_stages.get(&stage).copied().map(f64::from_bits);
+            let slowdown = slow_load.map_or(1.0, |_| self.stragglers.slowdown);
+            // The busiest experts need not be a straggler's.
+            let load = (busiest / slowdown).max(slow_load.unwrap_or(0.0));
             finished.into_iter().for_each(|task| self.finish_task(progress, task));
             while let Some((id, task)) = self.next_task(progress, &|| Pace { load, slowdown }) {
                 let mut finish = |stage, id, time| events.push(Reverse((now + time, stage, Some(id))));

@@ -1,8 +1,9 @@
-//! Keeps each tensor or expert group in one server where it fits, as an operator would.
+//! Keeps each tensor or expert group in one server where it fits, and a larger expert group in equal parts, as an operator would.
 
 use warpsim_model::Warning;
 
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::grid::Grid;
 use crate::traffic::job::transformer::grid::Kind::{self, Expert, Tensor};
 use crate::traffic::members::Members;
@@ -12,7 +13,11 @@ use crate::traffic::members::Members;
 pub fn align(grid: &Grid, entry: &mut Blueprint) {
     let servers = entry.servers();
     let spans = [Tensor, Expert].map(|kind| grid.span(kind));
-    let span = spans.into_iter().filter(|&span| span <= servers.size).max().unwrap_or(1) as usize;
+    let span = spans.into_iter().filter(|&span| span <= servers.size).max().unwrap_or(1);
+    // A token crosses once for each other server only if the group has as many ranks in each.
+    let divides = |part: &u32| grid.span(Expert).is_multiple_of(*part) && part.is_multiple_of(span);
+    let part = (servers.size / 2 + 1..=servers.size).rev().find(divides);
+    let span = part.filter(|_| grid.span(Expert) > servers.size).unwrap_or(span) as usize;
     if entry.is_counted || servers.scale_up.is_none() || span == 1 {
         return;
     }
@@ -50,5 +55,24 @@ pub fn warnings(grid: &Grid, entry: &Blueprint) -> Vec<Warning> {
             ),
         })
     };
-    [Tensor, Expert].into_iter().filter(|_| servers.scale_up.is_some()).filter_map(warning).collect()
+    let warnings = [warning(Tensor), warning(Expert), unequal_parts(grid, entry)];
+    warnings.into_iter().flatten().filter(|_| servers.scale_up.is_some()).collect()
+}
+
+/// For an expert group that is larger than a server, and has more ranks in one than in another.
+fn unequal_parts(grid: &Grid, entry: &Blueprint) -> Option<Warning> {
+    let (servers, ranks) = (entry.servers(), grid.degree(Expert));
+    let layout =
+        (ranks > servers.size).then(|| Layout::new(grid.groups(grid.axis(&[Expert]), grid.ranks), entry))?;
+    let together = layout.spread.per_server;
+    (ranks / together > layout.spread.servers).then(|| Warning {
+        code: "split_group",
+        text: format!(
+            "In {}, expert groups of {ranks} ranks lie in servers of {} in unequal parts, so a token crosses the fabric once \
+             for each {together} ranks, and not once for each server. Give an `endpoints.per_server` that divides {ranks}, \
+             and enough servers.",
+            entry.label(),
+            servers.size
+        ),
+    })
 }
