@@ -110,8 +110,6 @@ pub(super) enum Update {
 pub(super) enum HostMessage {
     /// The host is running. It sends this when it starts, and then every [`HEARTBEAT_INTERVAL`].
     Heartbeat,
-    /// It takes no part, since its disk says that the run has gone on on these machines, which the launcher has not asked.
-    Moved(BTreeSet<String>),
     /// Something to show to the user.
     Status(StatusEvent),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
@@ -130,6 +128,8 @@ pub(super) enum HostMessage {
     Pong(u64),
     /// About the files of the checkpoint that the run has stopped at, or is to resume from.
     Transfer(Transfer),
+    /// It takes no part, since its disk says that the run has gone on on these machines, which the launcher has not asked.
+    Moved(BTreeSet<String>),
 }
 
 pub fn encode(value: &impl Serialize) -> String {
