@@ -56,6 +56,11 @@ pub trait Host {
         from != to
     }
 
+    #[doc(hidden)]
+    fn shares_server_with(&self, other: EndpointId) -> bool {
+        other == self.me()
+    }
+
     /// Gives the switches a rank's part in a reduction. The result comes as a message from the endpoint itself.
     #[doc(hidden)]
     fn contribute(&mut self, _part: Contribution) -> Result<(), Impossible> {

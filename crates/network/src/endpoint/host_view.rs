@@ -120,6 +120,10 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
         from != to && self.network.servers.through_switch(from, to).is_none()
     }
 
+    fn shares_server_with(&self, other: EndpointId) -> bool {
+        self.network.servers.server_of(other) == self.network.servers.server_of(self.me())
+    }
+
     fn contribute(&mut self, part: Contribution) -> Result<(), Impossible> {
         let chassis = self.chassis.as_mut().ok_or_else(|| impossible!("it has no chassis"))?;
         let ready = chassis.work_on(self.network.host.sending(part.vector), self.cx.now());

@@ -59,6 +59,23 @@ fn the_choice_is_the_same_on_any_switched_fabric() {
 }
 
 #[test]
+fn a_larger_broadcast_is_never_quicker() {
+    for operation in ["broadcast", "reduce"] {
+        let times = ["1KiB", "32KiB", "512KiB", "2MiB", "8MiB", "32MiB"]
+            .map(|size| micros(&collective(&h100s(4), operation, size, "").run()));
+        assert!(times.is_sorted(), "{operation}: {times:?}");
+    }
+}
+
+#[test]
+fn an_all_to_all_pays_for_its_nic_only_what_leaves_the_server() {
+    let dealt = Vec::from_iter((0..32).map(|nth| nth % 4 * 8 + nth / 4));
+    let [in_order, dealt_round] = [String::new(), format!(", endpoints.list = {dealt:?}")]
+        .map(|more| micros(&collective(&h100s(4), "alltoall", "64MiB", &more).run()));
+    assert_near(dealt_round, in_order, 0.1);
+}
+
+#[test]
 fn mpi_goes_by_its_thresholds() {
     for (ranks, operation, size, algorithm) in [
         (8, "allreduce", "2KiB", "recursive-doubling"),

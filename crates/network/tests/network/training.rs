@@ -151,13 +151,24 @@ fn a_preset_that_is_too_large_is_refused_with_a_split_that_fits() {
 
 #[test]
 fn interleaving_divides_the_bubble_and_multiplies_the_sends() {
-    for (p, v, m) in [(2, 2, 2), (4, 2, 8), (4, 3, 4), (4, 6, 6), (3, 4, 7), (8, 3, 16)] {
+    for (p, v, m) in
+        [(2, 2, 2), (4, 2, 8), (4, 3, 4), (4, 6, 6), (3, 4, 7), (8, 3, 16), (4, 2, 29), (4, 3, 11)]
+    {
         let run = ideal(&format!(
             "layers = 24, batch = {m}, parallel.pipeline = {p}, interleave = {v}, iterations = 2"
         ));
         assert_near(times(&run)[0], (24 / (p * v) * (m * v + p - 1) * BOTH_PASSES_PS) as f64, 1e-5);
         assert_eq!(run.count("traffic/0/sends"), 2 * 2 * m * (p * v - 1));
     }
+}
+
+#[test]
+fn a_prime_number_of_micro_batches_holds_hardly_more_activations() {
+    let [even, prime] = [28, 29].map(|m| {
+        let run = ideal(&format!("layers = 16, batch = {m}, parallel.pipeline = 4, interleave = 4"));
+        run.real("traffic/0/memory_bytes/activations")
+    });
+    assert!(prime < 1.25 * even, "{prime} against {even}");
 }
 
 #[test]

@@ -344,9 +344,10 @@ impl<P: Program> Turn<'_, P> {
             let peer = running.ring.and_then(|ring| ring.seat).map_or(peer, |seat| seat.successor);
             let planned = Planned { task: running.id, places: [place, peer], size };
             let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
-            self.send(self.program.member(group, peer), size, tag)?;
+            let to = self.program.member(group, peer);
+            self.send(to, size, tag)?;
             if self.library.is_some() {
-                sent.add(size, place / collective.spread.per_server == peer / collective.spread.per_server);
+                sent.add(size, self.host.shares_server_with(self.members.at(to)));
             }
         }
         if let Some(library) = self.library {

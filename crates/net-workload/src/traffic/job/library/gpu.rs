@@ -194,7 +194,8 @@ impl Gpu {
 
     /// The steps that one of a collective's rings takes.
     fn steps(collective: &Collective) -> f64 {
-        f64::from((collective.steps() / collective.rings()).max(1))
+        let one = collective.shared_among(collective.rings(), 0);
+        f64::from((one.steps() / one.rings()).max(1))
     }
 
     /// How long after a collective's start its first messages leave. The one step of `nvls` waits out here what it takes

@@ -92,14 +92,19 @@ impl Pipeline {
     fn alternating(&self, stage: u32, list: &mut List) {
         let &Self { stages, interleave, micro_batches, is_paired, .. } = self;
         // So many micro-batches go through one of a rank's virtual stages before it turns to its next. With fewer than there
-        // are stages, it would wait for the first to come round again.
-        let round = (stages..micro_batches).find(|&round| micro_batches.is_multiple_of(round));
-        let round = round.unwrap_or(micro_batches);
+        // are stages, it would wait for the first to come round again. If the rounds can't be equal, the later have one fewer.
+        let rounds = (micro_batches / stages).max(1);
+        let round = micro_batches.div_ceil(rounds);
+        let in_full_rounds = (micro_batches - (round - 1) * rounds) * round;
         let pass = |phase, nth: u32| {
+            let (first, round, nth) = match nth.checked_sub(in_full_rounds * interleave) {
+                Some(later) => (in_full_rounds, round - 1, later),
+                None => (0, round, nth),
+            };
             let own = nth / round % interleave;
             Pass {
                 phase,
-                micro_batch: nth / (round * interleave) * round + nth % round,
+                micro_batch: first + nth / (round * interleave) * round + nth % round,
                 virtual_stage: stage + stages * if phase == Forward { own } else { interleave - 1 - own },
             }
         };
