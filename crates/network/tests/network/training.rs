@@ -166,9 +166,9 @@ fn interleaving_divides_the_bubble_and_multiplies_the_sends() {
 fn a_prime_number_of_micro_batches_holds_hardly_more_activations() {
     let [even, prime] = [28, 29].map(|m| {
         let run = ideal(&format!("layers = 16, batch = {m}, parallel.pipeline = 4, interleave = 4"));
-        run.real("traffic/0/memory_bytes/activations")
+        run.real("traffic/0/memory_bytes")
     });
-    assert!(prime < 1.25 * even, "{prime} against {even}");
+    assert!(prime < 1.1 * even, "{prime} against {even}");
 }
 
 #[test]
