@@ -56,20 +56,22 @@ mod tests {
     use super::*;
 
     /// The microseconds are those of 512 slow ports, of which each gets about 50 messages in the first run.
-    fn verdict(length: f64, waits: [f64; 3]) -> Option<Verdict> {
+    fn verdict(length: f64, waits: &[f64]) -> Option<Verdict> {
         let mut tail = Tail::new(512.0, 6.66, 0.02);
-        let runs = waits.into_iter().zip([length, 2.0 * length, 4.0 * length]);
+        let runs = waits.iter().copied().zip([1.0, 2.0, 4.0, 8.0].map(|times| times * length));
         runs.map(|(picoseconds, length)| tail.add(length, Wait { picoseconds, flows: 30.0 })).max()
     }
 
     #[test]
     fn queues_that_are_still_filling_at_nine_tenths_of_the_limit_are_no_overload() {
-        assert_eq!(verdict(360.0, [177.0, 240.0, 326.0]), Some(Verdict::Undecided));
-        assert_eq!(verdict(313.0, [218.0, 349.0, 568.0]), Some(Verdict::Overloaded));
+        assert_eq!(verdict(360.0, &[177.0, 240.0, 326.0]), Some(Verdict::Undecided));
+        // Growth that is only just beyond chance takes a fourth run at the same pace.
+        assert_eq!(verdict(313.0, &[218.0, 349.0, 568.0]), Some(Verdict::Undecided));
+        assert_eq!(verdict(313.0, &[218.0, 349.0, 568.0, 1006.0]), Some(Verdict::Overloaded));
     }
 
     #[test]
     fn nor_is_a_flow_that_a_timeout_stalls_from_the_second_run_on() {
-        assert_eq!(verdict(847.0, [55.0, 1977.0, 3456.0]), Some(Verdict::Undecided));
+        assert_eq!(verdict(847.0, &[55.0, 1977.0, 3456.0]), Some(Verdict::Undecided));
     }
 }
