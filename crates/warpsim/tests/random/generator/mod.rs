@@ -10,6 +10,7 @@ mod ethernet;
 mod fabric;
 mod families;
 mod faults;
+mod gpus;
 mod graph;
 mod graph_formats;
 mod hardware;
@@ -160,6 +161,7 @@ pub fn generate(seed: u64) -> Scenario {
         imports::add(&mut dice("imports"), keys, scenario)
     });
     transformers::vary(&mut dice("transformers"), &mut keys);
+    gpus::vary(&mut dice("gpus"), &mut keys);
     if keys["router"]["kind"] != "ethernet" {
         add(Feature::CreditClasses, &mut keys, &mut scenario, &|keys, scenario| {
             fabric::add_classes(&mut dice("classes"), keys, scenario)
