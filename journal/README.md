@@ -90,7 +90,8 @@ Some things that the entries take for granted:
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
-- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit.
+- [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
+- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
@@ -137,6 +138,7 @@ Some things that the entries take for granted:
 - [Warnings that can be trusted](warnings.md): how saturation and unsteady windows are recognised.
 - [A window for each run](measuring.md): steady states, warnings that name the cause, and partial results.
 - [Finding a network's limit](saturation.md): the growth of a backlog decides, so overloaded runs can stop early.
+- [One test of overload](one-test-of-overload.md), which replaces the detectors of the last three entries; and a default window that leaves out no fault.
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
 - [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
 - [The report](report.md): a million links on one page that opens offline.
@@ -162,6 +164,8 @@ Some things that the entries take for granted:
 - [The model's version 30](version-30.md): the kept results, and what the fixes of 0.2.1 cost.
 - [The model's version 31](version-31.md): the same for 0.2.2.
 - [The model's version 32](version-32.md): the same for 0.2.3.
+- [The model's version 33](version-33.md): the same for 0.3.0.
+- [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
@@ -482,7 +486,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A launcher attached to hosts that had reached `--until`, and failed](bugs/launcher-attaches-to-hosts-that-have-stopped.md)
 - [A launcher's folder forgot its store, and could be restored only once](bugs/launchers-folder-forgets.md)
 - [A leader that its launcher could not hear went on leading](bugs/leader-without-a-login.md)
-- [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md)
+- [What remains wrong with folders, locks and secrets](bugs/limits-of-folders-and-locks.md), partly [replaced](run-folder.md)
 - [A `commit` line grew old while it waited for room](bugs/line-grows-old-in-a-full-pipe.md)
 - [A link's speed or latency was dropped, or taken from the wrong place](bugs/link-ratings-by-looks.md)
 - [A link that stalled before its first line brought old commits](bugs/link-stalls-before-its-first-line.md)

@@ -11,11 +11,12 @@ use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
-    Error, Folder, FolderLock, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash,
-    last_recorded, saved_name, say_if_slow,
+    Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash, last_recorded,
+    saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_run_folder::FolderLock;
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, note_launched, on_out_of_memory};
 use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
@@ -139,7 +140,7 @@ fn serve(
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let name = saved_name(&settings.job);
-    if !is_local && !config.launch.has_committed && settings.store.is_none() {
+    if !is_local && !config.launch.has_committed {
         let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).machines;
         unasked.retain(|it| {
             !config.former_machines.contains(it) && hosts.0.iter().all(|host| host.name.as_str() != it)
@@ -249,10 +250,11 @@ fn serve(
     }
     let ending = ending?;
     if matches!(ending, Ending::Left(_)) && !is_local {
-        let after = last_recorded(folder.path(), &name)?;
-        ForwardingNote { after, machines: listed.machines() }
-            .leave(&out, &name)
-            .while_("noting where the run has gone")?;
+        // A disk that is full or failing may be why it leaves.
+        let after = last_recorded(folder.path(), &name).unwrap_or(config.launch.floor);
+        if let Err(why) = (ForwardingNote { after, machines: listed.machines() }).leave(&out, &name) {
+            launchers.broadcast(&HostMessage::Text(format!("it can't note where the run has gone: {why}")));
+        }
     }
     if let Ending::Reached(commit) = &ending {
         let send = |contribution| {
