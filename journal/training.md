@@ -54,6 +54,11 @@ At first `data` had only the first stage's losses. In `examples/llama3.toml` wit
 
 A layer of Llama 3 405B has 3.2 billion weights, and its output layer 2.1. Studies often cut a preset to a few layers, and the output layer would then be 40% of the step. So its `vocabulary` shrinks with `layers`.
 
+## Against published steps
+
+The rates and bytes began as those of an analytic model that was fitted to 77 published steps. With warpsim in the loop they already met our aims, so they were not fitted again: see [the figures](../docs/hardware.md#gpus).
+Dense rows are within about two points of that model, except Llama 3 405B, which is four points quicker here. So is DeepSeek-V3 on 16 stages of B200s, by 16 points. A likely cause is that the model adds the output layer to an average stage, and warpsim to one with fewer layers.
+
 ## The benchmarks
 
 `scenarios/steps` had no mask. With `attention_flops` at half of `flops`, each of their computations has the same picoseconds as before. That needed the parts of a pass to be rounded before they are added.
