@@ -22,6 +22,8 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `a_receiver_grants_all_its_planes…` | It gives `connections = 1`. With the new default of four, it trims over 10%. |
 | Tests of training's and collectives' times | Their values follow the model: causal attention, a token sent once to a rank, the output layer, and a computation in the last iteration. |
 | Tests of `not_steady` on lists and services | They follow the one test of overload. The cases that must not warn exclude both warnings. |
+| The unit test in `tail.rs` | **Weaker.** Growth that is only just beyond chance is found on the fourth run, where it was the third. |
+| The random checks `idle` and `bandwidth` | **Weaker.** The first allows a picosecond for each further plane, over which a message is now spread. The second wants 85% of the bound, and not 90%, wherever servers forward. |
 | Three tests that counted a store's files | They demand exactly one checkpoint for each start, which is what the token costs. |
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |

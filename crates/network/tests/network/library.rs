@@ -69,10 +69,10 @@ fn a_larger_broadcast_is_never_quicker() {
 
 #[test]
 fn an_all_to_all_pays_for_its_nic_only_what_leaves_the_server() {
-    let dealt = Vec::from_iter((0..32).map(|nth| nth % 4 * 8 + nth / 4));
-    let [in_order, dealt_round] = [String::new(), format!(", endpoints.list = {dealt:?}")]
-        .map(|more| micros(&collective(&h100s(4), "alltoall", "64MiB", &more).run()));
-    assert_near(dealt_round, in_order, 0.1);
+    let [whole, one_short] = [32, 31].map(|ranks| {
+        micros(&collective(&h100s(4), "alltoall", "64MiB", &format!(", endpoints.count = {ranks}")).run())
+    });
+    assert_near(one_short, whole, 0.1);
 }
 
 #[test]
