@@ -60,12 +60,13 @@ fn checkpoints_do_not_hold_rows() {
     let largest_file = |mut site: Site| {
         site.remove_pause_file();
         site.checkpoint_every = "1h";
-        site.run(&["--workers", "2", "--until", "300us"]);
+        // With more workers the size varies by a sixth from run to run.
+        site.run(&["--workers", "1", "--until", "300us"]);
         site.await_exit(0);
         largest(checkpoint_files_in(&site.disk(0)))
     };
     let (with, without) = (largest_file(recording_site(1)), largest_file(Site::new(Wiring::loopback(1))));
-    assert!(0 < with && with < without * 11 / 10, "{with} bytes with records, and {without} without");
+    assert!(0 < with && with < without * 101 / 100, "{with} bytes with records, and {without} without");
 }
 
 #[test]
