@@ -13,7 +13,11 @@ pub fn compare(trial: &Trial, reference: &Run) -> bool {
         trial.run_and_crash("parallel", &format!("{} --checkpoint-every 2ms", parallel_flags(dice)));
     }
     let checkpoints = dice.maybe(0.4, |dice| format!("--checkpoint-every {}ms", dice.number(5..=50)));
-    let flags = format!("{} {}", parallel_flags(dice), checkpoints.unwrap_or_default());
+    let mut flags = format!("{} {}", parallel_flags(dice), checkpoints.unwrap_or_default());
+    // Hosts meet once in each window, so a million sparse events would take a quarter of an hour in the narrowest.
+    if flags.contains("--hosts") && trial.reference_events("sequential") > Some(1 << 20) {
+        flags = flags.replace("--optimism 100ns", "--optimism unbounded");
+    }
     assert_same_files(&trial.run("parallel", &flags), reference);
     if dice.chance(0.1) {
         let verified = trial.verify("parallel");
