@@ -48,7 +48,15 @@ async fn run(input: &[u8]) {
             DataFile::check(id, excerpt.bytes().clone()).expect("an excerpt is sound");
         }
     }
-    _ = store.prune(&Retention { from: CHECKPOINT.time, last_two: [None; 2], committed: None }).await;
+    let retention = Retention {
+        epoch: CHECKPOINT.epoch,
+        from: CHECKPOINT.time,
+        latest_record: CHECKPOINT.time,
+        last_two: [None; 2],
+        committed: None,
+        may_be_committed: Default::default(),
+    };
+    _ = store.prune(&retention).await;
 }
 
 fn seeds() -> Vec<Vec<u8>> {
