@@ -19,7 +19,7 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | Five tests of faults that nobody notices | They say `silent = true`, and are otherwise unchanged. |
 | `a_first_transfer_that_takes_waypoints_does_not_wait_for_its_window` | Retired with the first window that read the routing. The transfer takes 58 µs, and 47 with a wide window. **This is a loss.** |
 | `short_transfers_that_take_waypoints_under_nscc…` | It gives `transport.window`. By default it takes 307 µs, and took 235. **This is the same loss.** |
-| Two expected failures of `dcqcn` among credit routers | They test the new default and a warning. `dcqcn` itself is not mended, and is a known issue. |
+| Two expected failures of `dcqcn` among credit routers | They test the new default and a warning. `dcqcn` itself is not mended: that is a stated limit. |
 | `a_receiver_grants_all_its_planes…` | It gives `connections = 1`. With the new default of four, it trims over 10%. |
 | Tests of training's and collectives' times | Their values follow the model: causal attention, a token sent once to a rank, the output layer, and a computation in the last iteration. |
 | Tests of `not_steady` on lists and services | They follow the one test of overload. The cases that must not warn exclude both warnings. |
