@@ -27,6 +27,7 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | The random checks `idle` and `bandwidth` | **Weaker.** The first allows a picosecond for each further plane, over which a message is now spread. The second wants 85% of the bound, and not 90%, wherever servers forward. |
 | `checkpoints_do_not_hold_rows` | It runs on one worker, with a margin of 1%. On two the size varies by 18%, in 0.2.3 too, and the margin was 10%. |
 | Random runs on several hosts | With over 2²⁰ events, a drawn window of 100 ns becomes `unbounded`. Seed 77000002 used to halt at 6 µs, and now goes on for 2.9 s, at 1,800 events a second in that window. |
+| The recovery's simulation | A crash now drops the answer of a line that was being printed. It used to reach the host's next process, which no real answer can, and seed 662 then printed a late line. |
 | Three tests that counted a store's files | They demand exactly one checkpoint for each start, which is what the token costs. |
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |

@@ -17,7 +17,7 @@ pub fn longest(network: &Network) -> Option<(Time, EndpointId, EndpointId)> {
 }
 
 /// The longest among some evenly spread endpoints. An imported graph may have near ones in the middle and at the end, and on a
-/// rail-only fabric those may have no path.
+/// rail-only fabric those may have no path. Only their wires' and routers' delays count, since a slow link may be unused.
 pub fn longest_of_many(network: &Network) -> Time {
     const DESTINATIONS: u32 = 31;
     let (endpoints, numbering) = (network.topology.shape().endpoints, &network.placement.numbering);
@@ -28,7 +28,10 @@ pub fn longest_of_many(network: &Network) -> Time {
     let time = |pair: [u32; 2]| {
         let [from, to] = pair.map(|nth| numbering.nth(nth));
         let gateway = network.servers.through_switch(from, to).unwrap_or(from);
-        Some(idle(Some(gateway).filter(|&it| it != to)?, to, network)?.time)
+        let ends = [Some(gateway).filter(|&it| it != to)?, to];
+        let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
+        let delays = path.iter().map(|&link| network.links[link].latency + network.links[link].delay);
+        Some(delays.fold(Time::ZERO, |sum, delay| sum.saturating_add(delay).saturating_add(delay)))
     };
     pairs.filter_map(time).fold(network.round_trip(), Time::max)
 }

@@ -20,6 +20,7 @@ impl World {
     /// The write in hand is torn, and those behind it are lost.
     pub fn crash(&mut self, host: HostId) {
         self.log(format_args!("{host} crashes"));
+        self.end_printing(host);
         let machine = &mut self.machines[host.index()];
         let in_hand = machine.process.take().and_then(|mut process| process.disk_queue.pop_front());
         if let Some(DiskTask::Write(file, false)) = in_hand {

@@ -511,6 +511,13 @@ impl World {
         self.check_not_late(host, &line);
     }
 
+    /// The thread that prints dies with its process, and so does its answer.
+    pub fn end_printing(&mut self, host: HostId) {
+        self.in_flight.retain(|(_, to, event)| {
+            *to != host || !matches!(event, Event::Line(_) | Event::Input(Input::Announced(_)))
+        });
+    }
+
     fn check_not_late(&mut self, host: HostId, line: &Announcement) {
         let time = match line {
             Announcement::Commit(commit) => commit.time(),
