@@ -218,6 +218,7 @@ impl Site {
         let status =
             self.wait_until("a process exits", |site| site.processes[position].child.try_wait().unwrap());
         self.processes.remove(position).reader.join().unwrap();
+        println!("a process has ended with {status}");
         status.code()
     }
 
