@@ -6,7 +6,7 @@ use std::io::Write;
 use crate::desk::Desk;
 
 #[test]
-fn a_host_that_gets_sigterm_as_it_starts_commits_and_leaves() {
+fn a_host_that_gets_sigterm_as_it_starts_leaves_and_loses_no_work() {
     let desk = Desk::new();
     desk.shell("mkfifo hosts.txt; echo 10us > pause_file");
     let host = desk.start(
@@ -17,6 +17,8 @@ fn a_host_that_gets_sigterm_as_it_starts_commits_and_leaves() {
     desk.shell(&format!("kill -TERM {}", host.child.id()));
     _ = hosts.write_all(b"127.0.0.1\n");
     drop(hosts);
-    let left = host.finish().ends_with(1, "");
-    assert_eq!(left.times("preempted").len(), 1, "{}", left.stderr);
+    let left = host.finish().ends_with(1, "stopped by a signal");
+    // It may hear of the signal before its first epoch, and then has nothing to commit.
+    let has_worked = left.stdout.contains(r#""type":"started""#);
+    assert_eq!(left.times("preempted").len(), usize::from(has_worked), "{}", left.stderr);
 }
