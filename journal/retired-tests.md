@@ -8,6 +8,7 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | --- | --- |
 | `default-algorithm-misjudges-ranks-that-are-dealt-round`, `default-ignores-faster-tiers`, `default-is-far-from-direct-above-128-ranks` | Retired. They compare a default with the best named algorithm, and the default is now what a library would choose. |
 | `rccc-waits-a-timeout-for-a-grant…` | Ported. Its control relied on the old default algorithm. With `algorithm = "direct"` it holds with the old figures, and `a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant` names that. |
+| `kept-checkpoints-are-deleted` | **It fails as it stands,** though nothing is deleted. It tells by where a what-if starts that adds a fault at 110 µs. The default window now opens at 55 µs for that fault, so the what-if starts at 50 µs, and not at 100. With `output.measure = "steady"` it holds, and `kept_checkpoints_stay_when_the_run_goes_on_without_the_flag` has its case. A window that opened at the fault itself would give the old start back. |
 
 ## Our own tests
 
@@ -28,6 +29,7 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `checkpoints_do_not_hold_rows` | It runs on one worker, with a margin of 1%. On two the size varies by 18%, in 0.2.3 too, and the margin was 10%. |
 | Random runs on several hosts | With over 2²⁰ events, a drawn window of 100 ns becomes `unbounded`. Seed 77000002 used to halt at 6 µs, and now goes on for 2.9 s, at 1,800 events a second in that window. |
 | The recovery's simulation | A crash now drops the answer of a line that was being printed. It used to reach the host's next process, which no real answer can, and seed 662 then printed a late line. |
+| The test of an early SIGTERM | It wanted a `preempted` line always. A host that hears of the signal before its first epoch just leaves, so it now wants that line exactly if the host has started. |
 | Three tests that counted a store's files | They demand exactly one checkpoint for each start, which is what the token costs. |
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |
