@@ -56,7 +56,7 @@ use crate::{Network, Scenario, congestion, ethernet, routing, topology, traffic,
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 33;
+    const VERSION: u32 = 34;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
