@@ -56,11 +56,15 @@ fn acks_per_packet(volume: Volume, network: &Network) -> f64 {
     }
 }
 
-/// Each router has a timer, and hears from each neighbour, for as long as there is traffic.
+/// If all are sent, each router has a timer, and hears from each neighbour, for as long as there is traffic.
 fn greetings(network: &Network) -> f64 {
     let (shape, ends) =
         (network.topology.shape(), network.traffic.iter().map(|pattern| pattern.volume().end));
-    let rounds = network.hello.zip(ends.max()).map_or(0, |(hello, end)| end.0 / hello.every.0);
+    let rounds = network
+        .hello
+        .filter(|hello| hello.sends_all)
+        .zip(ends.max())
+        .map_or(0, |(hello, end)| end.0 / hello.every.0);
     rounds as f64 * (f64::from(shape.routers) + 2.0 * shape.links as f64)
 }
 

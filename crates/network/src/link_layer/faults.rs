@@ -74,10 +74,15 @@ impl Faults {
 
     /// Schedules the faults of the LP that is starting.
     pub fn plan<P: AnyPacket>(&self, cx: &mut Context<impl Model<Event = Event<P>>>) {
-        let mine = (cx.me(), Time::ZERO, Fault::Failure)..(cx.me(), HORIZON, Fault::Failure);
-        for &(_, at, fault) in self.events.range(mine) {
+        for (at, fault) in self.at(cx.me()) {
             cx.plan(at, Event::Fault(fault));
         }
+    }
+
+    /// The faults of an LP, in order.
+    pub fn at(&self, lp: LpId) -> impl Iterator<Item = (Time, Fault)> {
+        let mine = (lp, Time::ZERO, Fault::Failure)..(lp, HORIZON, Fault::Failure);
+        self.events.range(mine).map(|&(_, at, fault)| (at, fault))
     }
 
     /// Whether a `stale-hello` is planted in a router at one of these times.
@@ -89,6 +94,11 @@ impl Faults {
 
     pub fn ever_down(&self, lp: LpId, port: PortId) -> bool {
         self.outages.contains_key(&(lp, port))
+    }
+
+    /// When a link first goes down.
+    pub fn first_outage(&self, end: (LpId, PortId)) -> Option<Time> {
+        Some(self.outages.get(&end)?.first()?.start)
     }
 
     pub fn is_down(&self, lp: LpId, port: PortId, time: Time) -> bool {

@@ -188,6 +188,8 @@ pub struct Hello {
     pub dead_after: u64,
     /// How far ahead of its time a greeting's event is sent.
     pub lead: Time,
+    /// Whether even those greetings are events that can change nothing.
+    pub sends_all: bool,
 }
 
 impl Hello {
@@ -196,7 +198,7 @@ impl Hello {
         let keys = Keys("hello");
         let dead_after = keys.within("dead_after", Some(given.dead_after), 1..=u32::MAX.into())?;
         let every = keys.period("every", Some(given.every))?;
-        Ok(Self { every, dead_after, lead: Time::ZERO }.with_lead(wanted_lead))
+        Ok(Self { every, dead_after, lead: Time::ZERO, sends_all: given.send_all }.with_lead(wanted_lead))
     }
 
     pub fn with_lead(self, wanted_lead: Time) -> Self {

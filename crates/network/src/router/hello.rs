@@ -4,15 +4,18 @@
 //!
 //! A greeting takes only the link's latency, which is less than packets and credits do. So that it does not shorten
 //! the lookahead, its event is sent a little ahead of that time, with a delay that is so much longer.
+//!
+//! Until a link first goes down its greetings are all heard, and change nothing. So they are *taken for granted*, and are
+//! no events, and a router has no timer before its first fault. Neither depends on any later fault, which a what-if may change.
 
 use std::collections::BTreeMap;
 use std::ops::{DerefMut, Range};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
+use warpsim_model::{Impossible, LpId, Portable, Time, impossible};
 
 use super::design::Hello;
-use crate::event::{Event, Greeting};
+use crate::event::{Event, Fault, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::layout::placement::Node;
 use crate::link_layer::link_end::{Far, LinkEnd};
@@ -47,11 +50,31 @@ impl Hello {
         dead
     }
 
+    /// The number of the first greeting at or after a time.
+    fn first_from(&self, time: Time) -> u64 {
+        time.0.div_ceil(self.every.0).max(1)
+    }
+
+    /// The number of the last greeting on a link that is taken for granted, in either direction.
+    fn granted(&self, port: &LinkEnd, network: &Network) -> u64 {
+        let outage = port.fragile.then(|| network.faults.first_outage(port.far_end())).flatten();
+        if self.sends_all { 0 } else { outage.map_or(u64::MAX, |start| self.first_from(start) - 1) }
+    }
+
+    /// The first round in which a router may have anything to send or to miss.
+    fn first_round(&self, router: LpId, network: &Network) -> Option<u64> {
+        let rounds = network.faults.at(router).filter_map(|(time, fault)| match fault {
+            Fault::Failure => Some(self.first_from(time)),
+            Fault::StaleHello => Some(time.0 / self.every.0 + 1),
+            _ => None,
+        });
+        if self.sends_all { Some(1) } else { rounds.min() }
+    }
+
     /// The unbroken runs of greetings that a link's outages lose.
     fn lost_greetings(&self, outages: &[Range<Time>]) -> Vec<Range<u64>> {
-        let first_from = |time: Time| time.0.div_ceil(self.every.0).max(1);
         let mut runs: Vec<_> =
-            outages.iter().map(|outage| first_from(outage.start)..first_from(outage.end)).collect();
+            outages.iter().map(|outage| self.first_from(outage.start)..self.first_from(outage.end)).collect();
         coalesce(&mut runs);
         runs
     }
@@ -64,6 +87,12 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
     Some(links[out.link].latency.max(links[topology.wire(out.router, out.port)?.link].latency))
 }
 
+/// That of the direction which leads to the port.
+fn latency_towards(port: &LinkEnd, network: &Network) -> Time {
+    let Node::Router(peer) = network.placement.node(port.peer.lp()) else { return Time::ZERO };
+    network.topology.wire(peer, port.peer_port).map_or(Time::ZERO, |wire| network.links[wire.link].latency)
+}
+
 /// Whether a router needs no hellos to know that it should avoid a port.
 fn is_plainly_dead(port: &LinkEnd, network: &Network, now: Time) -> bool {
     network.circuits.is_avoided(port.far_end(), now) || network.faults.lacks_signal(port.far_end(), now)
@@ -73,18 +102,24 @@ fn is_plainly_dead(port: &LinkEnd, network: &Network, now: Time) -> bool {
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct HelloState {
     round: u64,
-    /// The last greeting heard, by port.
+    /// The last greeting that has come as an event, by port, as far as any has.
     #[serde(with = "warpsim_model::in_bulk")]
     heard: Vec<u64>,
-    /// Whether it has ever given up on a link. Until then a greeting need not touch its port.
-    has_given_up: bool,
 }
 
 impl HelloState {
-    pub fn start(ports: u16, network: &Network, cx: &mut Context<impl AnyNetwork>) -> Self {
-        let Some(hello) = network.hello else { return Self::default() };
-        cx.schedule(hello.every - hello.lead, Event::HelloTimer);
-        Self { heard: vec![0; ports.into()], ..Self::default() }
+    pub fn start(network: &Network, cx: &mut Context<impl AnyNetwork>) -> Self {
+        if let Some(hello) = network.hello
+            && let Some(round) = hello.first_round(cx.me(), network)
+        {
+            cx.plan_numbered(0, hello.every * round - hello.lead, Event::HelloTimer);
+        }
+        Self::default()
+    }
+
+    /// The last greeting on a port that has been heard, or is sure to be in its time.
+    fn last(&self, id: PortId, port: &LinkEnd, hello: Hello, network: &Network) -> u64 {
+        self.heard.get(id.index()).copied().unwrap_or(0).max(hello.granted(port, network))
     }
 
     /// The timer goes off ahead of each round, for the greetings. If a neighbour has long been silent, it goes off
@@ -97,23 +132,24 @@ impl HelloState {
         cx: &mut Context<impl AnyNetwork>,
     ) {
         let Some(hello) = network.hello else { return };
+        let to_routers = (0..).map(PortId).zip(ports).filter(|(_, port)| port.far == Far::Router);
         if cx.now() == hello.every * self.round {
-            for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
+            for (id, port) in to_routers {
                 let Some(latency) = slower_direction(me, id, network) else { continue };
-                port.dead |= self.round >= hello.verdict_round(heard, latency);
-                self.has_given_up |= port.dead;
+                port.dead |= self.round >= hello.verdict_round(self.last(id, port, hello, network), latency);
             }
             return;
         }
-        self.round += 1;
         let (time, mut is_any_silent) = (cx.now() + hello.lead, false);
+        self.round = time.0 / hello.every.0;
         // The planted bug goes back to the number that neighbours start from, which is old to all of them.
         let is_stale = network.faults.has_stale_hello(cx.me(), time - hello.every..time);
         let sequence = if is_stale { 0 } else { self.round };
-        for (port, &heard) in ports.iter().zip(&self.heard) {
-            let LinkEnd { far: Far::Router, peer, peer_port, link, .. } = **port else { continue };
-            is_any_silent |= self.round > heard + hello.dead_after;
-            if !port.is_down(time, network) {
+        for (id, port) in to_routers {
+            let LinkEnd { peer, peer_port, link, .. } = **port;
+            is_any_silent |=
+                self.round.saturating_sub(hello.dead_after) > self.last(id, port, hello, network);
+            if (is_stale || self.round > hello.granted(port, network)) && !port.is_down(time, network) {
                 let delay = hello.lead + network.links[link].latency;
                 cx.send_over(peer, delay, || Event::Greeting(Greeting { port: peer_port, sequence }));
             }
@@ -134,13 +170,20 @@ impl HelloState {
         network: &Network,
         now: Time,
     ) -> Result<(), Impossible> {
-        let heard = &mut self.heard[id.index()];
-        ensure!(
-            sequence > *heard,
-            "a greeting is out of sequence: number {sequence} came on {id:?} after number {heard}"
-        );
-        *heard = sequence;
-        if self.has_given_up {
+        let hello =
+            network.hello.ok_or_else(|| impossible!("a greeting came, though there are no hellos"))?;
+        let last = self.last(id, port, hello, network);
+        if sequence <= last {
+            let sent = now.saturating_sub(latency_towards(port, network));
+            let last = last.min(hello.first_from(sent) - 1);
+            return Err(impossible!(
+                "a greeting is out of sequence: number {sequence} came on {id:?} after number {last}"
+            ));
+        }
+        self.heard.resize(self.heard.len().max(id.index() + 1), 0);
+        self.heard[id.index()] = sequence;
+        // Only one that ends a silence can revive its link.
+        if sequence > last + 1 {
             port.dead = port.dead && is_plainly_dead(port, network, now);
         }
         Ok(())
@@ -160,16 +203,10 @@ impl HelloState {
                 network.circuits.has(port.far_end()) || network.faults.signal_changes(port.far_end(), now)
             };
             let Some(latency) = slower_direction(me, id, network).filter(may_change) else { continue };
-            let is_silent = network
-                .hello
-                .is_some_and(|it| now.0 / it.every.0 >= it.verdict_round(self.heard[id.index()], latency));
+            let is_silent = network.hello.is_some_and(|hello| {
+                now.0 / hello.every.0 >= hello.verdict_round(self.last(id, port, hello, network), latency)
+            });
             port.dead = is_silent || is_plainly_dead(port, network, now);
-            self.has_given_up |= is_silent;
         }
-    }
-
-    #[inline]
-    pub fn anticipate_greeting(&self, port: PortId) {
-        self.heard.get(port.index()).map_or((), prefetch_one)
     }
 }

@@ -140,7 +140,7 @@ impl Router {
             seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
             ports,
             queues,
-            hello: HelloState::start(first_endpoint_port, network, cx),
+            hello: HelloState::start(network, cx),
             routing: network.routing.start(),
             aggregator: None,
         };
@@ -381,15 +381,11 @@ impl Router {
     /// Prefetches what an event will probably use. The [express] hop does so for packets.
     #[inline(always)]
     pub fn anticipate(&self, event: &Event) {
-        match *event {
-            Event::Signal(Signal::Credit { port, channel, .. }) => {
-                self.fetch_port(port);
-                if let Queues::Voq(queues) = &self.queues {
-                    queues.anticipate_credit(port, channel, &self.ports);
-                }
+        if let Event::Signal(Signal::Credit { port, channel, .. }) = *event {
+            self.fetch_port(port);
+            if let Queues::Voq(queues) = &self.queues {
+                queues.anticipate_credit(port, channel, &self.ports);
             }
-            Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),
-            _ => {}
         }
     }
 

@@ -371,6 +371,12 @@ pub struct Hello {
     pub every: Time,
     /// How many missed greetings make a link dead.
     pub dead_after: u64,
+    /// Whether greetings are events even on links that have never been down. That changes only the digest, the count of
+    /// events and their table. Default: `false`.
+    // Leaving them out saves a few per cent of most runs, and far more of a long wait. Turn it on to see them among the
+    // events, or to check that leaving them out changes nothing. See `journal/greetings.md`.
+    #[serde(default)]
+    pub send_all: bool,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

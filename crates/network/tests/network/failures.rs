@@ -157,6 +157,52 @@ fn greetings_that_are_slower_than_their_period_are_not_taken_for_missing() {
 }
 
 #[test]
+fn leaving_out_greetings_changes_no_figure_and_no_table() {
+    let mut detoured = 0;
+    for (nth, study) in every_design().iter().flat_map(|it| [it.clone(), ethernet(it)]).enumerate() {
+        // Some outages lose no greeting, some begin with one, and some greetings take longer than their period.
+        let (every, at) = ([1000, 100, 30, 777, 250][nth % 5], [0, 1000, 1001, 2999][nth % 4]);
+        let study = study.uniform(12, 0.3).with("output.records = ['messages']").with(&format!(
+            "seed = {nth}
+             transport.retransmit_after = '12us'
+             faults = [
+                 {{ kind = 'link-down', random = 2, at = '{at}ns', repair_at = '9us' }},
+                 {{ kind = 'link-down', random = 2, at = '2us', repair_at = '2150ns', every = '3us', times = 3 }},
+                 {{ kind = 'link-down', random = 1, at = '4us', repair_at = '7us', silent = false }},
+             ]"
+        ));
+        let [some, all] = [false, true].map(|all| {
+            study
+                .with(&format!(
+                    "hello = {{ every = '{every}ns', dead_after = {}, send_all = {all} }}",
+                    1 + nth % 3
+                ))
+                .run()
+        });
+        assert_eq!((&some.json, some.totals.real), (&all.json, all.totals.real), "in\n{study}");
+        assert!(some.tables().eq(all.tables()), "a table differs in\n{study}");
+        assert!(some.totals.maintenance < all.totals.maintenance, "in\n{study}");
+        detoured += some.count("packets/detoured");
+    }
+    assert!(detoured > 0);
+}
+
+#[test]
+fn a_stale_greeting_gets_the_same_verdict_whether_or_not_the_others_are_sent() {
+    for (every, at) in [("1us", "0us"), ("1us", "3us"), ("20ns", "2001ns")] {
+        let study = Study::new(DRAGONFLY)
+            .uniform(20, 0.3)
+            .fault(&format!("kind = 'stale-hello', router = 5, at = '{at}'"));
+        let [some, all] = [false, true].map(|all| {
+            let hello = format!("hello = {{ every = '{every}', dead_after = 2, send_all = {all} }}");
+            let diagnostic = study.with(&hello).try_run().unwrap_err();
+            (diagnostic.lp, diagnostic.event, diagnostic.reason)
+        });
+        assert_eq!(some, all);
+    }
+}
+
+#[test]
 fn greetings_alone_do_not_keep_a_run_going() {
     let outcome = Study::new(DRAGONFLY).with(HELLO).fault("kind = 'link-down', at = '1us', random = 3").run();
     assert_eq!((outcome.totals.events(), outcome.real("accepted_load")), (0, 0.0));

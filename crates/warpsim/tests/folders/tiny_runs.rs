@@ -39,7 +39,7 @@ fn a_tiny_run_goes_on_from_a_checkpoint_that_its_folder_has() {
 #[test]
 fn a_run_that_is_far_longer_than_its_forecast_is_left_to_a_host_which_takes_checkpoints() {
     let desk = Desk::new();
-    let scenario = "design.toml --json --set hello={every='1us',dead_after=3} \
+    let scenario = "design.toml --json --set hello={every='1us',dead_after=3,send_all=true} \
          --set transport.retransmit_after=100s --set faults=[{kind='link-down',at='0us',endpoint=0}]";
     let forecast = desk.call(&format!("check {scenario}")).ends_with(0, "").stdout;
     let forecast: Value = serde_json::from_str(forecast.lines().last().unwrap()).unwrap();

@@ -98,7 +98,7 @@ impl Switch {
         });
         let switch = Self::new(id, to_routers.chain(to_endpoints).collect(), network);
         let lags = Lags::new(id, &switch.ports, network);
-        Self { hello: HelloState::start(switch.first_endpoint_port, network, cx), lags, ..switch }
+        Self { hello: HelloState::start(network, cx), lags, ..switch }
     }
 
     fn start_slice(slice: &Slice, network: &Network, cx: &Context) -> Self {
