@@ -84,6 +84,13 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
         None
     }
 
+    /// For speed only: a number below 4, which packets share if they run much the same code, and so do other events.
+    /// Where their order is free, the engine runs those together.
+    #[inline]
+    fn likeness(&self) -> u8 {
+        0
+    }
+
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
     /// none go through serde, and so does one for which it panics.
     #[inline]

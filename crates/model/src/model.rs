@@ -93,6 +93,13 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn visit(&self, _are_switches: bool, _visits: impl Visits<Self>) {}
 
+    /// For speed only: [prefetches](crate::prefetch_at) the parts of an LP that `event` will touch, if the LP is no
+    /// [switch](Self::is_switch). The LP is not yet in the cache, so this should not read it.
+    #[inline(always)]
+    fn fetch_for(&self, lp: &Self::Lp, _event: &Self::Event) {
+        crate::prefetch_one(lp);
+    }
+
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
     /// so the LP may not be ready for it yet, and this must not panic then.
     #[inline]

@@ -214,6 +214,18 @@ impl<P: AnyPacket> warpsim_model::Event for Event<P> {
         Some(P::Signal::from_alarm(number).map_or(Self::Wake(PortId(number as u16)), Self::Signal))
     }
 
+    #[inline(always)]
+    fn likeness(&self) -> u8 {
+        match self {
+            Self::Arrival(packet) => packet.event_kind(),
+            _ => {
+                u8::from(matches!(self, Self::Wake(_)))
+                    + 2 * u8::from(matches!(self, Self::Manifest(_)))
+                    + 3 * u8::from(matches!(self, Self::Traffic { .. }))
+            }
+        }
+    }
+
     #[inline]
     fn pack(&self) -> Option<Packed> {
         match *self {

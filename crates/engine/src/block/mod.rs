@@ -29,6 +29,7 @@ mod ends;
 mod fossil;
 mod front;
 mod history;
+mod lineup;
 mod long_window;
 mod lp;
 mod page;

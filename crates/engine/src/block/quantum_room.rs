@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
+use super::lineup::Lineup;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.
@@ -21,6 +22,7 @@ pub(super) struct QuantumRoom<E> {
     pub due: Contents<E>,
     pub sorter: Sorter,
     pub itinerary: Itinerary,
+    pub lineup: Lineup,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -32,7 +34,7 @@ pub(super) struct QuantumRoom<E> {
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
         let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
-        Self { due, sorter, itinerary, notes, late, unusual, staying }
+        Self { lineup: Lineup::default(), due, sorter, itinerary, notes, late, unusual, staying }
     }
 }
 

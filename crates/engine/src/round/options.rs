@@ -79,6 +79,8 @@ pub struct Tuning {
     pub least_step: usize,
     /// A stage of a quantum has visits if it has so many events. With fewer, most visits would have only one.
     pub least_visited: usize,
+    /// A stage of a quantum has leaders only if it has so many events. Fewer are quicker to sort.
+    pub least_lined_up: usize,
     /// The most speculative work that a worker's own blocks do in one round.
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
@@ -121,6 +123,7 @@ impl Default for Tuning {
             safe_stretch: 16_384,
             least_step: 64,
             least_visited: 32,
+            least_lined_up: 16,
             speculation: 4096,
             solo_round: 48,
             thin_round: 80,

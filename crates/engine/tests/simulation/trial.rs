@@ -110,6 +110,7 @@ impl Trial {
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
         if has_extras {
             setup.options.tuning.least_visited = self.random.size(3);
+            setup.options.tuning.least_lined_up = setup.options.tuning.least_visited;
         }
         if is_cautious {
             (setup.options.optimism, setup.options.is_cautious) = (Optimism::None, true);

@@ -8,6 +8,7 @@ use crate::packet::{Leg, Packet};
 impl AnyPacket for Packet {
     type Signal = Signal;
 
+    #[inline(always)]
     fn event_kind(&self) -> u8 {
         self.is_ack().into()
     }

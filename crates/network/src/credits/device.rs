@@ -108,6 +108,12 @@ impl AnyDevice for Device {
     }
 
     #[inline(always)]
+    fn fetch_for(&self, event: &Event) {
+        // Its tag is not yet in the cache. If it is a boxed endpoint, the wrong lines do no harm.
+        Endpoint::fetch_for(std::ptr::from_ref(self).wrapping_byte_add(align_of::<Self>()).cast(), event);
+    }
+
+    #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Router(router) => router.anticipate(event),

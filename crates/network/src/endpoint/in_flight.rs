@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
 use std::hint::select_unpredictable;
+use std::num::NonZero;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at, prefetch_one};
@@ -11,29 +13,36 @@ use super::outgoing::Piece;
 use super::transport::{Transport, WATCHED_TRANSMISSIONS};
 use super::unanswered::{Answer, Unanswered};
 use crate::containers::capacity::ReleaseSpare;
+use crate::packet::Header;
 use crate::scenario::keys::HORIZON;
 
-/// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
+/// A list with room for more attempts than this gives back what it does not need.
 const SHORT: usize = 32;
+/// An attempt that is not where its sequence number says gets so many guesses, before the list is bisected.
 const GUESSES: usize = 6;
-/// Most acknowledgements are for one of so many oldest attempts.
-const LIKELY: usize = 6;
 
-#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[derive(Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct InFlight {
     /// First attempts that are not yet overdue, oldest first.
     recent: VecDeque<Attempt>,
-    /// One more than the sequence number of the last of them.
-    next_sequence: u32,
     /// Most endpoints never need it.
     recovery: Option<Box<Recovery>>,
+    /// One more than the sequence number of the last of them.
+    next_sequence: u32,
+    /// These have a bit for each of the newest attempts, the last lowest. One is *plain* if it awaits its answer, has
+    /// the `usual_payload`, and has been followed by the next sequence numbers. Its answer only moves its bit, and leaves
+    /// the list, which is seldom in the cache, to be [tidied](Self::tidy) later.
+    plain: u32,
+    answered: u32,
+    usual_payload: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 #[repr(C, packed(4))]
 struct Attempt {
     transmission: Time,
-    /// In a long list, its payload is zero once it has been acknowledged, while older attempts keep it there.
+    /// Its payload is zero once it has been acknowledged and tidied, while older attempts keep it there.
     piece: Piece,
 }
 
@@ -67,6 +76,19 @@ struct Overdue {
     losses: u32,
 }
 
+/// That of the attempt which has so many `newer` ones, if it has a bit.
+#[inline(always)]
+fn bit_of(newer: usize) -> u32 {
+    if newer < u32::BITS as usize { 1 << newer } else { 0 }
+}
+
+impl fmt::Debug for InFlight {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let recent = Vec::from_iter(self.awaited());
+        f.debug_struct("InFlight").field("recent", &recent).field("recovery", &self.recovery).finish()
+    }
+}
+
 impl Recovery {
     #[cold]
     #[inline(never)]
@@ -85,28 +107,69 @@ impl InFlight {
     /// Notes a first attempt.
     #[inline(always)]
     pub fn push(&mut self, transmission: Time, piece: Piece) {
+        if (piece.sequence != self.next_sequence)
+            | (self.answered.leading_zeros() == 0)
+            | (self.recent.len() == self.recent.capacity())
+        {
+            self.prepare_for(piece.sequence);
+        }
         self.recent.push_back(Attempt { transmission, piece });
-        self.next_sequence = piece.sequence.wrapping_add(1);
+        self.usual_payload = select_unpredictable(self.plain == 0, piece.payload, self.usual_payload);
+        self.plain = self.plain << 1 | u32::from(piece.payload == self.usual_payload);
+        (self.answered, self.next_sequence) = (self.answered << 1, piece.sequence.wrapping_add(1));
+    }
+
+    /// Makes room for one more attempt, in the list and among the bits.
+    #[inline(never)]
+    fn prepare_for(&mut self, sequence: u32) {
+        if sequence != self.next_sequence {
+            self.plain = 0;
+        }
+        // The oldest attempts that have been answered go unread.
+        if let Some(unused) = (u32::BITS as usize).checked_sub(self.recent.len()) {
+            let gone = self.answered.unbounded_shl(unused as u32).leading_ones();
+            self.recent.drain(..gone as usize);
+            self.answered &= u32::MAX.unbounded_shr(unused as u32 + gone);
+        }
+        if self.answered.leading_zeros() == 0 || self.recent.len() == self.recent.capacity() {
+            self.tidy();
+        }
+    }
+
+    /// Brings the list up to date with the answers that are only bits.
+    #[inline]
+    fn tidy(&mut self) {
+        while let Some(answered) = NonZero::new(self.answered) {
+            let place = self.recent.len() - 1 - answered.trailing_zeros() as usize;
+            (self.recent[place].piece.payload, self.answered) = (0, self.answered & (self.answered - 1));
+        }
+        while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
+            self.recent.pop_front();
+        }
+        // A busy sender's list would otherwise grow and shrink every few messages.
+        if self.recent.capacity() > SHORT {
+            self.recent.release_spare();
+        }
     }
 
     /// The piece that an acknowledgement settles, unless another attempt's has already done so.
     #[inline(always)]
     pub fn acknowledge(
         &mut self,
-        (sequence, transmission): (u32, Time),
+        ack: &Header,
         now: Time,
         transport: &Transport,
     ) -> Result<Option<Piece>, Impossible> {
+        let Header { source: destination, sequence, transmission, .. } = *ack;
         if now - transmission > transport.retransmit_after {
             self.note_late_answer();
         }
-        if self.recent.len() <= SHORT
-            && let Some(piece) = self.take_from_short_list(transmission)
-        {
-            self.forget_acknowledged();
-            return Ok(Some(piece));
+        let bit = self.plain & bit_of(self.next_sequence.wrapping_sub(sequence).wrapping_sub(1) as usize);
+        if bit == 0 {
+            return self.acknowledge_otherwise(sequence, transmission);
         }
-        self.acknowledge_otherwise(sequence, transmission)
+        (self.plain, self.answered) = (self.plain ^ bit, self.answered | bit);
+        Ok(Some(Piece { destination, sequence, payload: self.usual_payload }))
     }
 
     #[cold]
@@ -115,42 +178,26 @@ impl InFlight {
         self.recovery.get_or_insert_default().has_had_late_answer = true;
     }
 
-    /// Each attempt that the search passes moves one place on, so that the one that it finds leaves no hole.
-    #[inline(always)]
-    fn take_from_short_list(&mut self, transmission: Time) -> Option<Piece> {
-        let mut in_hand = self.recent.pop_front()?;
-        let is_oldest = in_hand.awaits(transmission);
-        let is_next = |next: &mut Attempt| {
-            std::mem::swap(&mut in_hand, next);
-            in_hand.awaits(transmission)
-        };
-        if is_oldest || self.recent.iter_mut().any(is_next) {
-            return Some(in_hand.piece);
-        }
-        std::hint::cold_path();
-        self.recent.push_back(in_hand);
-        None
-    }
-
     /// Where a packet's first attempt is, if those after it have the next sequence numbers.
     #[inline(always)]
     fn place_in_sequence(&self, sequence: u32) -> usize {
         self.recent.len().wrapping_sub(self.next_sequence.wrapping_sub(sequence) as usize)
     }
 
-    /// For an attempt that is in a long list, or overdue.
+    /// For an attempt that is not plain.
     #[inline(never)]
     fn acknowledge_otherwise(
         &mut self,
         sequence: u32,
         transmission: Time,
     ) -> Result<Option<Piece>, Impossible> {
+        self.tidy();
         if let Some(place) =
             self.place_of(sequence, transmission).filter(|&place| self.recent[place].awaits(transmission))
         {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;
-            self.forget_acknowledged();
+            self.tidy();
             return Ok(Some(piece));
         }
         let late =
@@ -197,27 +244,21 @@ impl InFlight {
         self.recent.binary_search_by_key(&transmission, sent_at).ok()
     }
 
-    #[inline(always)]
-    fn forget_acknowledged(&mut self) {
-        while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
-            self.recent.pop_front();
-        }
-        // A busy sender's list would otherwise grow and shrink every few messages.
-        if self.recent.capacity() > SHORT || self.recent.is_empty() {
-            self.recent.release_spare();
-        }
-    }
-
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it may well
     /// be only late: retries are few, others have been, or it is not known to be lost.
     pub fn expire(&mut self, now: Time, transport: &Transport, mut give_up: impl FnMut(Piece, bool)) {
         let overdue = |oldest: &mut Attempt| oldest.transmission + transport.rto(0) <= now;
+        self.tidy();
         while let Some(Attempt { transmission, piece }) = self.recent.pop_front_if(overdue) {
-            self.forget_acknowledged();
+            self.plain &= !bit_of(self.recent.len());
+            self.tidy();
             let recovery = self.recovery.get_or_insert_default();
             recovery.unsettled.insert(piece.sequence, Overdue { piece, retries: 0, losses: 0 });
             recovery.unanswered.insert(transmission, piece.sequence);
             recovery.deadlines.insert((now, piece.sequence));
+        }
+        if self.recent.is_empty() {
+            self.recent.release_spare();
         }
         let Some(recovery) = &mut self.recovery else { return };
         while let Some(&(deadline, sequence)) = recovery.deadlines.first() {
@@ -249,20 +290,13 @@ impl InFlight {
         }
     }
 
-    /// Prefetches where an acknowledgement with this sequence number is likely to find its attempt.
+    /// Prefetches what an acknowledgement with this sequence number is likely to read, if its attempt is not plain.
     #[inline(always)]
     pub fn prefetch_attempt(&self, sequence: u32) {
-        self.prefetch_oldest();
-        if self.recent.len() > SHORT {
+        if self.plain & bit_of(self.next_sequence.wrapping_sub(sequence).wrapping_sub(1) as usize) == 0 {
+            self.recent.front().inspect(|&oldest| prefetch_at(oldest));
             self.recent.get(self.place_in_sequence(sequence)).inspect(|&attempt| prefetch_one(attempt));
         }
-    }
-
-    /// Prefetches where the next acknowledgement is likely to be found.
-    #[inline(always)]
-    pub fn prefetch_oldest(&self) {
-        let oldest = self.recent.as_slices().0.as_ptr();
-        [0, LIKELY / 2, LIKELY].into_iter().for_each(|nth| prefetch_at(oldest.wrapping_add(nth)));
     }
 
     /// Prefetches where the next attempt will probably go.
@@ -278,13 +312,20 @@ impl InFlight {
     /// The pieces that are neither acknowledged nor given up.
     pub fn unsettled(&self) -> impl Iterator<Item = Piece> + Clone {
         let overdue = self.recovery.iter().flat_map(|recovery| recovery.unsettled.values());
-        let recent = self.recent.iter().map(|attempt| attempt.piece).filter(|piece| piece.payload > 0);
-        recent.chain(overdue.map(|overdue| overdue.piece))
+        self.awaited().map(|attempt| attempt.piece).chain(overdue.map(|overdue| overdue.piece))
+    }
+
+    /// The recent attempts that have had no answer.
+    fn awaited(&self) -> impl Iterator<Item = &Attempt> + Clone {
+        let attempts = self.recent.iter().zip((0..self.recent.len()).rev());
+        attempts
+            .filter(|&(it, newer)| it.piece.payload > 0 && self.answered & bit_of(newer) == 0)
+            .map(|it| it.0)
     }
 
     /// When something next becomes overdue.
     pub fn next_deadline(&self, transport: &Transport) -> Option<Time> {
-        let first = self.recent.front().map(|oldest| oldest.transmission + transport.rto(0));
+        let first = self.awaited().next().map(|oldest| oldest.transmission + transport.rto(0));
         let retried = self.recovery.as_ref().and_then(|recovery| recovery.deadlines.first());
         first.into_iter().chain(retried.map(|&(deadline, _)| deadline)).min()
     }

@@ -24,6 +24,8 @@ mod windows;
 pub(crate) use warpsim_net_base::host_costs;
 
 use std::hint::select_unpredictable;
+use std::mem::offset_of;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch, prefetch_at};
@@ -34,6 +36,7 @@ pub use self::host_view::HostInterface;
 use self::inbox::{Closed, Inbox, PacketId, Progress};
 pub use self::multi_queue::MultiQueueNic;
 use self::nic::Nic;
+use self::send_queue::SendQueue;
 use crate::credits::signal::Signal;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -52,15 +55,35 @@ pub struct Endpoint<N = Nic> {
 }
 
 impl Endpoint {
+    /// Prefetches the parts of the endpoint at this address that an event will probably use.
+    #[inline(always)]
+    pub fn fetch_for(endpoint: *const Self, event: &Event) {
+        const FLAGS: Range<usize> = offset_of!(Nic, id)..offset_of!(Nic, next_sequence);
+        const WINDOWS: Range<usize> = offset_of!(Nic, queue.in_flight) - 24..offset_of!(Nic, counters);
+        const HOST: usize = offset_of!(Endpoint, host);
+        const INBOX: Range<usize> = offset_of!(Endpoint, inbox)..size_of::<Endpoint>();
+        let fetch = |bytes: Range<usize>| {
+            let lines = bytes.start / 64..bytes.end.div_ceil(64);
+            lines.for_each(|line| prefetch_at(endpoint.wrapping_byte_add(64 * line)));
+        };
+        match event {
+            Event::Arrival(packet) if packet.is_ack() => _ = (fetch(FLAGS), fetch(WINDOWS)),
+            Event::Arrival(_) => _ = (fetch(0..FLAGS.end), fetch(HOST..INBOX.end)),
+            Event::Manifest(_) => fetch(INBOX),
+            _ => fetch(0..HOST),
+        }
+    }
+
     /// Prefetches the lists that an event will probably use.
     #[inline(always)]
     pub fn anticipate(&self, event: &Event, network: &Network) {
-        let in_flight = &self.nic.queue.in_flight;
-        self.nic.queue.outbox.prefetch_windows();
+        let SendQueue { outbox, in_flight } = &self.nic.queue;
         match *event {
-            // A wrong guess at whether it is an acknowledgement would cost more than fetching for both.
+            Event::Arrival(ref ack) if ack.is_ack() => {
+                outbox.prefetch_windows();
+                in_flight.prefetch_attempt(ack.sequence);
+            }
             Event::Arrival(ref packet) => {
-                in_flight.prefetch_attempt(packet.sequence);
                 self.inbox.prefetch(packet.source);
                 if network.traffic_often_reacts {
                     prefetch(&self.host.roles);
@@ -68,8 +91,9 @@ impl Endpoint {
             }
             Event::Manifest(Announcement { source, .. }) => self.inbox.prefetch(source),
             _ => {
+                outbox.prefetch_windows();
                 in_flight.prefetch_newest();
-                self.nic.queue.outbox.prefetch();
+                outbox.prefetch();
                 let counters = std::ptr::from_ref(&*self.nic.counters);
                 prefetch_at(select_unpredictable(
                     self.nic.has_stalled,
@@ -86,7 +110,6 @@ impl Endpoint {
     /// The same for many events.
     #[inline]
     pub fn warm_up(&self) {
-        self.nic.queue.in_flight.prefetch_oldest();
         self.nic.queue.in_flight.prefetch_newest();
     }
 }

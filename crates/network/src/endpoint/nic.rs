@@ -31,6 +31,8 @@ pub struct Nic {
     pub has_stalled: bool,
     /// A planted bug.
     pub duplicates_next_ack: bool,
+    /// Whether any acknowledgements wait for a credit.
+    holds_acks: bool,
     pub next_sequence: u32,
     /// They are no more than its packets, so they fit.
     pub messages_sent: u32,
@@ -40,9 +42,6 @@ pub struct Nic {
     /// When the retransmission timer will next go off, or [`Time::MAX`]. It is not moved when packets are
     /// acknowledged.
     timeout_at: Time,
-    /// Acknowledgements that wait for a credit, if there are any.
-    #[expect(clippy::box_collection, reason = "it is rare, and an endpoint should be small")]
-    acks: Option<Box<VecDeque<Packet>>>,
     pub queue: SendQueue,
     pub counters: Box<NicCounters>,
 }
@@ -51,6 +50,8 @@ pub struct Nic {
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct NicCounters {
     pub port: PortCounters,
+    /// Those that wait for a credit.
+    acks: VecDeque<Packet>,
     /// Few endpoints have any.
     pub window_stalls: Option<Box<SenderStalls>>,
 }
@@ -78,7 +79,7 @@ impl Nic {
             status: Status::Idle,
             has_stalled: false,
             duplicates_next_ack: false,
-            acks: None,
+            holds_acks: false,
             queue: SendQueue::default(),
             timeout_at: Time::MAX,
             next_sequence: 0,
@@ -103,7 +104,7 @@ impl Nic {
 
     #[inline(always)]
     pub fn send_ack(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
-        if self.acks.is_none() && self.has_credit(0, network, cx) {
+        if !self.holds_acks && self.has_credit(0, network, cx) {
             self.transmit(packet.acknowledgement(), network, cx);
         } else {
             self.queue_ack(packet);
@@ -120,7 +121,8 @@ impl Nic {
     #[cold]
     #[inline(never)]
     fn queue_ack(&mut self, packet: &Packet) {
-        self.acks.get_or_insert_default().push_back(packet.acknowledgement());
+        self.counters.acks.push_back(packet.acknowledgement());
+        self.holds_acks = true;
     }
 
     #[inline]
@@ -130,11 +132,13 @@ impl Nic {
             .refund(CHANNEL.0, bytes, cx)
             .map_err(|owed| excess_credit(owed, bytes, PORT, CHANNEL))?;
         self.port.credits.stop_awaiting();
-        while self.acks.is_some()
+        while self.holds_acks
             && self.has_credit(0, network, cx)
-            && let Some(ack) = self.acks.as_mut().and_then(|acks| acks.pop_front())
+            && let Some(ack) = self.counters.acks.pop_front()
         {
-            self.acks.take_if(|acks| acks.is_empty());
+            if self.counters.acks.is_empty() {
+                (self.counters.acks, self.holds_acks) = (VecDeque::new(), false);
+            }
             self.transmit(ack, network, cx);
         }
         if self.status == Status::Stalled {
@@ -201,7 +205,7 @@ impl Nic {
     fn serve(&mut self, network: &Network, cx: &mut Context) -> Status {
         if cx.now() >= self.data_gone_at {
             let Some(next) = self.queue.peek(self.id, network) else { return Status::Idle };
-            if self.acks.is_some() || !self.has_credit(next.piece.payload, network, cx) {
+            if self.holds_acks || !self.has_credit(next.piece.payload, network, cx) {
                 self.counters.port.stalls =
                     self.counters.port.stalls.saturating_add((self.status != Status::Stalled).into());
                 self.has_stalled = true;

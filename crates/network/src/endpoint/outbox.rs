@@ -91,6 +91,7 @@ impl BlockedFlows {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Outbox {
     queue: Backlog,
     windows: Windows,

@@ -15,6 +15,7 @@ use crate::report::Observation;
 use crate::{Context, Network};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct SendQueue {
     pub outbox: Outbox,
     pub in_flight: InFlight,
@@ -87,8 +88,7 @@ impl SendQueue {
     #[inline(always)]
     pub fn on_ack(&mut self, ack: &Packet, now: Time, network: &Network) -> Result<Option<u32>, Impossible> {
         self.outbox.note_answer(ack.source);
-        let settled =
-            self.in_flight.acknowledge((ack.sequence, ack.transmission), now, &network.transport)?;
+        let settled = self.in_flight.acknowledge(ack, now, &network.transport)?;
         let Some(piece) = settled else { return Ok(None) };
         self.outbox.open_window(piece, &network.transport);
         Ok(Some(piece.sequence))

@@ -37,6 +37,12 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
         None
     }
 
+    /// See [`Model::fetch_for`](warpsim_model::Model::fetch_for).
+    #[inline(always)]
+    fn fetch_for(&self, _event: &Event<Self::Packet>) {
+        warpsim_model::prefetch_one(self);
+    }
+
     fn anticipate(&self, event: &Event<Self::Packet>, network: &Network);
 
     fn warm_up(&self);

@@ -56,7 +56,7 @@ impl Sorter {
         first: impl Fractions,
         second: impl Fractions,
         key: impl Fn(u32) -> Key,
-    ) -> &[Ticket] {
+    ) -> &mut [Ticket] {
         let events = first.len() + second.len();
         if self.tickets.len() < events {
             self.tickets.resize(events, Ticket::default());

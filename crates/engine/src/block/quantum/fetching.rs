@@ -15,10 +15,10 @@ impl<M: Model> Run<'_, M> {
     /// Notes the places of the packets in their order, and then those of the envelopes. Fetches the first few LPs of each.
     #[inline(never)]
     pub fn begin_fetching(&mut self) {
-        let (packets, all) = (self.arrivals.len(), self.tickets.len());
+        let (packets, all) = (self.packet_tickets, self.tickets.len());
         let (by_kind, mut packets_seen) = (&mut self.notes[..], 0);
         for (seen, ticket) in self.tickets.iter().enumerate() {
-            let is_packet = (ticket.place as usize) < packets;
+            let is_packet = (ticket.place as usize) < self.arrivals.len();
             let nth = std::hint::select_unpredictable(is_packet, packets_seen, packets + seen - packets_seen);
             by_kind[nth] = ticket.place;
             packets_seen += usize::from(is_packet);

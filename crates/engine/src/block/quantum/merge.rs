@@ -44,10 +44,13 @@ impl<M: Model> Run<'_, M> {
         if self.has_hops && !self.arrivals.is_empty() && self.run_switches(&note_event)? {
             return Ok(());
         }
+        if self.leaders.iter().any(|places| !places.is_empty()) {
+            self.run_leaders()?;
+        }
         if self.is_cold {
             self.begin_fetching();
         }
-        let (mut nth_packet, mut nth_envelope) = (0, self.arrivals.len());
+        let (mut nth_packet, mut nth_envelope) = (0, self.packet_tickets);
         loop {
             if self.has_late() {
                 self.run_late(&note_event)?;

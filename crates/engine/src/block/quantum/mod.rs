@@ -5,7 +5,7 @@
 //! and then the rest, one LP after another. Otherwise all events run in the order of their keys. Either way:
 //!
 //! 1. The [credits] are counted, unsorted. One that is awaited joins the other events.
-//! 2. Those are put in [order].
+//! 2. Those are put in [order]. Where few endpoints have more than one, their first are [leaders], and need none.
 //! 3. One tight loop [runs](merge) them. Their sends go [straight into](warpsim_model::kernel::Quantum) the calendar. The
 //!    few that are due within the quantum are *late*, and are merged in from a heap. One alarm at a time needs none.
 //!    A model may have a tighter loop of its own, for [hops] or for [visits].
@@ -16,6 +16,7 @@
 mod credits;
 mod fetching;
 mod hops;
+mod leaders;
 mod merge;
 mod order;
 mod run;
@@ -27,6 +28,7 @@ use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITC
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
+use super::lineup::Lineup;
 use super::page::Mark;
 use super::quantum_room::QuantumRoom;
 use super::{Block, Turn, Workspace};
@@ -38,6 +40,8 @@ const BUSY: usize = 96;
 /// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
 const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
+/// With more events than this for each LP, too few are leaders.
+const MOST_LINED_UP: usize = 2;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -140,15 +144,32 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, lineup, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
-        let order = Order::new(calendar, stage, events);
         let (is_fast, least) = (!self.setup.is_cautious, self.setup.tuning.least_visited);
         let visited_stage =
             stage.filter(|_| is_fast && self.model.has_visits() && (least..=Stub::PLACES).contains(&events));
-        let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
+        let has_leaders = stage.is_some_and(|stage| {
+            let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
+            stage != SWITCHES && visited_stage.is_none() && range.contains(&events)
+        });
+        let (order, tickets, leaders, packet_tickets) = if has_leaders {
+            lineup.arrange(
+                due,
+                (self.block.ids.start, block.len()),
+                (calendar.base(), calendar.time_scale()),
+            );
+            let Lineup { leaders, followers, .. } = &*lineup;
+            let order = Order::new(calendar, stage, followers.packets.len() + followers.envelopes.len());
+            let leaders = [&leaders.packets[..], &leaders.envelopes];
+            (order, order.sort_some(due, followers, sorter), leaders, followers.packets.len())
+        } else {
+            let order = Order::new(calendar, stage, events);
+            let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
+            (order, tickets, Default::default(), due.arrivals.len())
+        };
 
         let mut least_delays = *lookaheads;
         match stage {
@@ -178,8 +199,10 @@ impl<M: Model> Turn<'_, M> {
             limit,
             has_hops: is_fast && stage.is_none_or(|stage| stage == SWITCHES),
             is_cold,
+            leaders,
             tickets,
-            notes: &mut notes[..events],
+            packet_tickets,
+            notes: &mut notes[..tickets.len()],
             routed: 0,
             in_hand: 0,
             running: Running::Hop,

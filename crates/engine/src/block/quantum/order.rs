@@ -1,10 +1,13 @@
 //! The order in which a quantum runs its events: by their keys, and first by their LPs' positions if it is staged.
 
+use std::hint::select_unpredictable;
+
 use warpsim_model::kernel::{Arrival, Contents, Envelope, Key, Narrow, Places, SWITCHES};
 use warpsim_model::{Event, LpId, Time};
 
 use crate::block::calendar::Calendar;
 use crate::block::calendar::sorting::{Sorter, Ticket, rank_among};
+use crate::block::lineup::Roll;
 
 #[derive(Clone, Copy)]
 pub(super) struct Order<'a> {
@@ -67,5 +70,24 @@ impl<'a> Order<'a> {
             arrivals.iter().map(Arrival::address).map(move |at| fraction(at.to(), at.since(base)));
         let of_events = events.iter().map(move |event| fraction(event.to, event.key.time() - base));
         sorter.sort(of_arrivals, of_events, |place| self.key_at(place, arrivals, events))
+    }
+
+    /// The same for `some` of them.
+    #[inline(never)]
+    pub fn sort_some<'s, E>(self, due: &Contents<E>, some: &Roll, sorter: &'s mut Sorter) -> &'s [Ticket] {
+        let (arrivals, events, Roll { packets, envelopes }) = (&due.arrivals[..], &due.events[..], some);
+        let (fraction, base) = (self.fractions(), self.base);
+        let addresses = packets.iter().map(|&place| arrivals[place as usize].address());
+        let of_arrivals = addresses.map(move |at| fraction(at.to(), at.since(base)));
+        let of_events = envelopes.iter().map(|&place| &events[place as usize - arrivals.len()]);
+        let of_events = of_events.map(move |event| fraction(event.to, event.key.time() - base));
+        let place_of = |nth: u32| {
+            let is_packet = (nth as usize) < packets.len();
+            let (list, before) = select_unpredictable(is_packet, (packets, 0), (envelopes, packets.len()));
+            list[nth as usize - before]
+        };
+        let tickets = sorter.sort(of_arrivals, of_events, |nth| self.key_at(place_of(nth), arrivals, events));
+        tickets.iter_mut().for_each(|ticket| ticket.place = place_of(ticket.place));
+        tickets
     }
 }

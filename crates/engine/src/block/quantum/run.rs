@@ -47,6 +47,10 @@ pub(super) struct Run<'a, M: Model> {
     /// they are for [fetching ahead](super::fetching).
     pub notes: &'a mut [u32],
     pub routed: usize,
+    /// The places of the packets and of the envelopes that have no tickets, and are yet to run.
+    pub leaders: [&'a [u32]; 2],
+    /// How many tickets are those of packets.
+    pub packet_tickets: usize,
     pub tickets: &'a [Ticket],
     /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
@@ -266,11 +270,14 @@ impl<M: Model> Run<'_, M> {
         self.limit = trigger.key;
         self.late.retain(|&Reverse((_, key, _))| key < trigger.key);
         // Those are left to run as late ones.
-        for &Ticket { rank, place } in &std::mem::take(&mut self.tickets)[std::mem::take(&mut self.in_hand)..]
-        {
+        let tickets = &std::mem::take(&mut self.tickets)[std::mem::take(&mut self.in_hand)..];
+        let leaders = std::mem::take(&mut self.leaders).into_iter().flatten().copied();
+        for place in tickets.iter().map(|ticket| ticket.place).chain(leaders) {
             let key = self.order.key_at(place, self.arrivals, self.events);
+            let rank = self.order.rank(self.receiver(place), key.time());
             self.late.extend((key < self.limit).then_some(Reverse((rank, key, place))));
         }
+        self.packet_tickets = 0;
     }
 }
 
