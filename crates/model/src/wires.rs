@@ -5,8 +5,10 @@
 //! sends does not change the order of what another does.
 
 pub(crate) mod batch;
+pub(crate) mod convoy;
 pub(crate) mod visit;
 
+use self::convoy::Convoy;
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 
@@ -120,7 +122,7 @@ impl<M: Model> Wires<'_, M> {
 }
 
 /// Some packets at switches, which an engine would like to have [hop](Model::hop).
-pub trait Hops<M: Model> {
+pub trait Hops<M: Model>: Sized {
     /// Offers each to `hop`, with its switch and its port. Where that returns false, the handler gets the packet.
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool);
 
@@ -132,6 +134,17 @@ pub trait Hops<M: Model> {
         route: impl Fn(&M::Lp, u16, &Header) -> u32,
         hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     );
+
+    /// The same, but where there are many packets, `hop` gets only those that the `convoy` does not book.
+    #[inline(always)]
+    fn each_in_convoy(
+        self,
+        _convoy: impl Convoy<M>,
+        route: impl Fn(&M::Lp, u16, &Header) -> u32,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+    ) {
+        self.each_routed(route, hop);
+    }
 }
 
 /// One packet, and whether it has hopped.

@@ -169,6 +169,15 @@ impl Header {
         zerocopy::try_transmute_ref!(words).ok()
     }
 
+    /// A copy of it that takes no branch, for words that are known to be a packet's.
+    #[inline(always)]
+    pub fn of_sound(words: &warpsim_model::Header) -> Self {
+        let mut words = *words;
+        words[offset_of!(Self, leg) / 4] &=
+            u32::from_ne_bytes([u8::MAX, u8::MAX, u8::MAX, Leg::Detour as u8]);
+        *Self::of(&words).expect("any two bits are a leg")
+    }
+
     /// The same if it is [direct](Leg::Direct), in one test.
     #[inline(always)]
     pub fn of_direct(words: &warpsim_model::Header) -> Option<&Self> {
@@ -184,9 +193,14 @@ impl Header {
     /// Gives the header in these `words` what it carries on its next link.
     #[inline(always)]
     pub fn amend(words: &mut warpsim_model::Header, hops: u16, class: u8, channel: Channel) {
-        let bytes = words.as_mut_bytes();
-        bytes[offset_of!(Self, hops)..][..size_of::<u16>()].copy_from_slice(hops.as_bytes());
-        (bytes[offset_of!(Self, class)], bytes[offset_of!(Self, channel)]) = (class, channel.0);
+        words[7] = Self::last_word(hops, class, channel);
+    }
+
+    /// The word that has just those.
+    #[inline(always)]
+    pub fn last_word(hops: u16, class: u8, channel: Channel) -> u32 {
+        const _: () = assert!(offset_of!(Header, hops) == 28 && offset_of!(Header, channel) == 31);
+        u32::from_le(u32::from(hops.to_le()) | u32::from(class) << 16 | u32::from(channel.0) << 24)
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
+use warpsim_model::kernel::{Column, Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
 use super::lineup::Lineup;
@@ -23,6 +23,7 @@ pub(super) struct QuantumRoom<E> {
     pub sorter: Sorter,
     pub itinerary: Itinerary,
     pub lineup: Lineup,
+    pub column: Column,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -34,7 +35,17 @@ pub(super) struct QuantumRoom<E> {
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
         let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
-        Self { lineup: Lineup::default(), due, sorter, itinerary, notes, late, unusual, staying }
+        Self {
+            lineup: Lineup::default(),
+            column: Column::default(),
+            due,
+            sorter,
+            itinerary,
+            notes,
+            late,
+            unusual,
+            staying,
+        }
     }
 }
 

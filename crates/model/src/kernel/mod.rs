@@ -3,6 +3,7 @@
 //! It is in this crate only because a handler's [`Context`](crate::Context) works on it directly.
 
 mod buckets;
+mod column;
 mod early;
 mod effects;
 mod itinerary;
@@ -13,8 +14,10 @@ mod quantum;
 mod spacing;
 mod span;
 mod stubs;
+mod vectors;
 
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
+pub use column::Column;
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
 pub use itinerary::{Itinerary, Thread};
@@ -27,6 +30,7 @@ pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
 pub(crate) use stubs::sort_few;
+pub use vectors::by_vectors;
 
 pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};

@@ -15,7 +15,7 @@ const PORT_SHIFT: u32 = LP_SHIFT - Credit::PORT_BITS;
 pub const REACH: Time = Time(1 << PORT_SHIFT);
 
 /// At which LP a narrow event is due, at which of its ports, and when.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed(4))]
 pub struct Address(u64);
 
@@ -50,11 +50,11 @@ impl Address {
         (self.0 >> PORT_SHIFT) as u16 % crate::PORTS
     }
 
-    /// Hashes it, with its full `time`, and with the `payload` of its event.
+    /// The [factors](Narrow::factors) of its event, which has this `payload` and this full `time`.
     #[inline(always)]
-    fn fingerprint(self, time: Time, payload: u64) -> u128 {
+    fn factors(self, time: Time, payload: u64) -> [u64; 2] {
         const SALT: u64 = 0xa076_1d64_78bd_642f;
-        u128::from(self.0 ^ SALT) * u128::from(payload.wrapping_add(time.0) ^ SALT)
+        [self.0 ^ SALT, payload.wrapping_add(time.0) ^ SALT]
     }
 }
 
@@ -67,7 +67,14 @@ pub trait Narrow: Copy {
     fn key(&self, base: Time) -> Key;
 
     /// What it adds to the digest. As a product of its address and all else, it changes if any two events are mixed up.
-    fn fingerprint(&self, base: Time) -> u128;
+    #[inline(always)]
+    fn fingerprint(&self, base: Time) -> u128 {
+        let [first, second] = self.factors(base);
+        u128::from(first) * u128::from(second)
+    }
+
+    /// The two factors of that.
+    fn factors(&self, base: Time) -> [u64; 2];
 
     /// The same event, as the model knows it.
     fn event<E: Event>(&self) -> E;
@@ -119,10 +126,10 @@ impl Narrow for Arrival {
     }
 
     #[inline(always)]
-    fn fingerprint(&self, base: Time) -> u128 {
+    fn factors(&self, base: Time) -> [u64; 2] {
         let words: [u64; 4] = zerocopy::transmute!(self.header);
         let payload = words.into_iter().fold(0, |sum: u64, word| sum.rotate_left(27).wrapping_add(word));
-        self.address.fingerprint(self.address.time(base), payload)
+        self.address.factors(self.address.time(base), payload)
     }
 
     #[inline(always)]
@@ -178,6 +185,12 @@ impl Refund {
         Self { address: Address::new(time, to, credit.port()), numbered: credit.for_port(number) }
     }
 
+    /// The one whose credit has its number in place of its port.
+    #[inline(always)]
+    pub(crate) fn at(address: Address, numbered: Credit) -> Self {
+        Self { address, numbered }
+    }
+
     /// What it gives back.
     #[inline(always)]
     pub fn credit(&self) -> Credit {
@@ -209,9 +222,9 @@ impl Narrow for Refund {
     }
 
     #[inline(always)]
-    fn fingerprint(&self, base: Time) -> u128 {
+    fn factors(&self, base: Time) -> [u64; 2] {
         let payload: u32 = zerocopy::transmute!(self.numbered);
-        self.address.fingerprint(self.address.time(base), u64::from(payload) << u32::BITS)
+        self.address.factors(self.address.time(base), u64::from(payload) << u32::BITS)
     }
 
     #[inline(always)]

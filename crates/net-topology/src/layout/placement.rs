@@ -7,7 +7,7 @@ use warpsim_model::{Bandwidth, Invalid, LpId, Segment, TieOrder, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::layout::addresses::Addresses;
-use crate::layout::divisor::Divisor;
+use crate::layout::divisor::{Divisor, SmallDivisor};
 use crate::layout::names::Names;
 use crate::layout::numbering::Numbering;
 use crate::layout::servers::Servers;
@@ -41,6 +41,7 @@ struct Site {
 #[derive(Clone, Copy)]
 struct Regular {
     lps_each: u32,
+    spacing: Option<SmallDivisor>,
     cluster_size: Divisor,
 }
 
@@ -48,7 +49,11 @@ impl Regular {
     fn of(sites: &[Site]) -> Option<Self> {
         let first = sites.first()?;
         let cluster_size = sites.iter().take_while(|site| site.cluster == first.cluster).count();
-        let formula = Self { lps_each: 1 + first.endpoints, cluster_size: Divisor::new(cluster_size as u32) };
+        let formula = Self {
+            lps_each: 1 + first.endpoints,
+            spacing: (first.endpoints < 1 << 16).then(|| SmallDivisor::new(1 + first.endpoints)),
+            cluster_size: Divisor::new(cluster_size as u32),
+        };
         let mut routers = (0..).map(RouterId).zip(sites);
         routers.all(|(router, site)| formula.locate(router) == (site.lp, site.cluster)).then_some(formula)
     }
@@ -239,6 +244,12 @@ impl Placement {
             Some(formula) => formula.locate(router),
             None => (self.sites[router.index()].lp, self.sites[router.index()].cluster),
         }
+    }
+
+    /// What divides a router's LP to give its number, if anything does.
+    #[inline]
+    pub fn router_spacing(&self) -> Option<SmallDivisor> {
+        self.regular?.spacing
     }
 
     #[inline]

@@ -2,9 +2,6 @@
 
 use std::hint::select_unpredictable as select;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
-
 use crate::ids::RouterId;
 use crate::layout::divisor::SmallDivisor;
 
@@ -12,28 +9,27 @@ use crate::layout::divisor::SmallDivisor;
 #[derive(Clone, Copy)]
 #[repr(align(8))]
 pub(super) struct Bundle {
-    /// The router that it leaves from, or `u16::MAX` between a group and itself; and that router's port. A choice between
-    /// two fields would be compiled to a branch.
-    pub onward: [u16; 2],
+    /// In its low half, the router that it leaves from, or `u16::MAX` between a group and itself; and in its high half that
+    /// router's port. A choice between two fields would be compiled to a branch.
+    onward: u32,
     /// The router that it comes to.
     pub landing: u16,
 }
 
 impl Bundle {
+    pub fn new(gateway: u16, port: u16, landing: u16) -> Self {
+        Self { onward: u32::from(port) << u16::BITS | u32::from(gateway), landing }
+    }
+
     #[inline(always)]
     pub fn gateway(&self) -> u32 {
-        self.onward[0].into()
+        self.onward % (1 << u16::BITS)
     }
-}
 
-/// Where a router is, as routing needs it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Seat {
-    /// The first router of its group, and its own place there.
-    first: u32,
-    place: u32,
-    /// Where the bundle from its group to group 0 is listed.
-    bundles_from: u32,
+    #[inline(always)]
+    pub fn port(&self) -> u32 {
+        self.onward >> u16::BITS
+    }
 }
 
 /// Finds the way in a dragonfly that has one link between any two groups.
@@ -41,24 +37,27 @@ pub struct Seat {
 pub struct Compass<'a> {
     pub(super) groups: u32,
     pub(super) group_size: SmallDivisor,
+    /// How many ports each router has to other routers.
+    pub ports: u16,
     /// By how far another group is ahead, plus `groups`.
     pub(super) bundles: &'a [Bundle],
 }
 
 impl Compass<'_> {
-    /// Where a router is.
+    /// The port from one router towards another or itself, and whether it is a global one. It takes no branch.
     #[inline(always)]
-    pub fn seat(&self, RouterId(router): RouterId) -> Seat {
-        let (group, place) = self.group_size.split(router);
-        Seat { first: router - place, place, bundles_from: self.groups - group }
+    pub fn towards(&self, from: RouterId, to: RouterId) -> (u32, bool) {
+        let (group, place) = self.group_size.split(from.0);
+        let ahead = self.groups.wrapping_sub(group).wrapping_add(self.group_size.split(to.0).0) as usize;
+        let bundle = &self.bundles[ahead.min(self.bundles.len() - 1)];
+        let (there, is_global) = (to.0.wrapping_sub(from.0 - place), bundle.gateway() == place);
+        let onward = select(is_global, bundle.port(), bundle.gateway());
+        (select(there < self.group_size.get(), there, onward), is_global)
     }
 
-    /// The port towards a router, and whether it is a global one. It takes no branch, and `to` may be the router itself.
+    /// Lets the compiler take the check of the table's bounds out of a loop.
     #[inline(always)]
-    pub fn towards(&self, seat: &Seat, to: RouterId) -> Option<(u32, bool)> {
-        let bundle = self.bundles.get((seat.bundles_from + self.group_size.split(to.0).0) as usize)?;
-        let (there, is_global) = (to.0.wrapping_sub(seat.first), bundle.gateway() == seat.place);
-        let onward = bundle.onward[usize::from(is_global)].into();
-        Some((select(there < self.group_size.get(), there, onward), is_global))
+    pub fn is_sound(&self) -> bool {
+        !self.bundles.is_empty()
     }
 }

@@ -92,12 +92,9 @@ impl Dragonfly {
         let bundle = |ahead: u32| {
             let goal = Some(ahead % groups).filter(|&goal| goal > 0)?;
             let (near, far) = global_links.ends(0, goal).zip(global_links.ends(goal, 0)).next()?;
-            Some(Bundle {
-                onward: [near.gateway as u16, (size + near.nth) as u16],
-                landing: far.gateway as u16,
-            })
+            Some(Bundle::new(near.gateway as u16, (size + near.nth) as u16, far.gateway as u16))
         };
-        let none = Bundle { onward: [u16::MAX, 0], landing: 0 };
+        let none = Bundle::new(u16::MAX, 0, 0);
         Ok(Self {
             bundles: (0..2 * groups).map(|ahead| bundle(ahead).unwrap_or(none)).collect(),
             is_plain: global_links.parallel() <= 1 && size > 1 && !blueprint.reconsiders,
@@ -125,7 +122,7 @@ impl Dragonfly {
         let round = |place: u32| place.min(place.wrapping_sub(size));
         let (own, arriving) = (round((here + size).wrapping_sub(gateway)), round(there + size - landing));
         Exits {
-            own_port: u32::from(bundle.onward[1]) + u32::from(here < gateway),
+            own_port: bundle.port() + u32::from(here < gateway),
             left: parallel.saturating_sub(own),
             is_direct: (own == arriving) & (own < parallel),
             helper: ((own != arriving) & (arriving < parallel)).then_some(round(gateway + arriving)),
@@ -171,9 +168,7 @@ impl Topology for Dragonfly {
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {
-        if let Some((port, _)) =
-            self.compass().and_then(|compass| compass.towards(&compass.seat(trip.at), trip.to))
-        {
+        if let Some((port, _)) = self.compass().map(|compass| compass.towards(trip.at, trip.to)) {
             return PortSet::only(PortId(port as u16));
         }
         let Some((places, is_local, bundle)) = self.locate(trip.at, trip.to) else {
@@ -203,7 +198,7 @@ impl Topology for Dragonfly {
     #[inline(always)]
     fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
         let Some(compass) = self.compass() else { return self.sole_in_general(at, to, previous.class) };
-        let (output, is_global) = compass.towards(&compass.seat(at), to)?;
+        let (output, is_global) = compass.towards(at, to);
         Some((PortId(output as u16), previous.class | u8::from(is_global)))
     }
 
@@ -212,6 +207,7 @@ impl Topology for Dragonfly {
         self.is_plain.then_some(Compass {
             groups: self.groups,
             group_size: self.group_size,
+            ports: self.ports(RouterId(0)),
             bundles: &self.bundles,
         })
     }
@@ -222,7 +218,7 @@ impl Topology for Dragonfly {
         let Some(([here, there], false, bundle)) = self.locate(from, waypoint) else { return from };
         let (size, parallel) = (self.group_size, self.global_links.parallel());
         let after = |place: u32, first: u16| size.split(place + size.get() - u32::from(first)).1;
-        let own = after(here, bundle.onward[0]);
+        let own = after(here, bundle.gateway() as u16);
         let link = if own < parallel { own } else { after(there, bundle.landing) % parallel };
         RouterId(waypoint.0 - there + size.split(u32::from(bundle.landing) + link).1)
     }

@@ -98,7 +98,13 @@ impl Transport {
     /// A packet's size on the wire. Even with no header, an acknowledgement takes a byte.
     #[inline]
     pub fn wire_bytes(&self, payload: u32) -> u32 {
-        (payload + self.header).max(1)
+        Self::bytes_with(self.header, payload)
+    }
+
+    /// The same with a `header` of any size.
+    #[inline(always)]
+    pub fn bytes_with(header: u32, payload: u32) -> u32 {
+        (payload + header).max(1)
     }
 
     pub fn largest_packet(&self) -> u32 {

@@ -120,7 +120,7 @@ impl Port {
     /// The next free stretch of the link, for a packet that takes so long. Its end may have wrapped round.
     #[inline(always)]
     pub fn next_slot(&self, length: Time, now: Time) -> Slot {
-        let wait = self.free_at.0.saturating_sub(now.0);
+        let wait = select_unpredictable(self.free_at > now, self.free_at.0.wrapping_sub(now.0), 0);
         let gone_after = wait.wrapping_add(length.0);
         Slot { wait, gone_after, end: Time(now.0.wrapping_add(gone_after)) }
     }

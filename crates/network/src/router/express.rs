@@ -1,15 +1,14 @@
 //! The *express* hop: a packet is routed, and booked on its output or queued, with no handler. Most hops are of that kind.
 
 use std::cell::RefCell;
-use std::hint::select_unpredictable as select;
 
-use warpsim_model::{Credits, Hops, PORTS, Time, prefetch_one};
+use warpsim_model::{Booking, Credits, Crossing, Hops, Time, prefetch_one};
 
+use super::convoy::Plain;
 use super::{Exit, Ports, Queues, Router};
 use crate::credits::device::Device;
-use crate::ids::{Channel, PortId, RouterId};
-use crate::layout::numbering::Numbering;
-use crate::link_layer::port::Slot;
+use crate::ids::{Channel, PortId};
+use crate::link_layer::port::{Hop, Slot};
 use crate::packet::Header;
 use crate::routing::LoadCache;
 use crate::{CreditModel, Network, Wires};
@@ -20,25 +19,9 @@ type Arrival<'a> = (PortId, &'a Header, &'a warpsim_model::Header);
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
 pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
-    match only_exit_in_dragonfly(network) {
-        Some(only_exit) => offer_with(network, hops, only_exit),
-        None => offer_with(
-            network,
-            hops,
-            #[inline(always)]
-            |router, input, header| router.only_exit(input, header, network),
-        ),
-    }
-}
-
-#[inline(always)]
-fn offer_with(
-    network: &Network,
-    hops: impl Hops<CreditModel>,
-    only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
-) {
-    let loads = &RefCell::default();
-    hops.each_routed(
+    let (convoy, loads) = (Plain::new(network), &RefCell::default());
+    hops.each_in_convoy(
+        convoy,
         #[inline(always)]
         move |device, input, words| {
             let Device::Router(router) = device else { return UNDECIDED };
@@ -47,7 +30,10 @@ fn offer_with(
                 std::hint::cold_path();
                 return router.route_indirect(PortId(input), words, network);
             };
-            router.fetch_exit(only_exit(router, PortId(input), header))
+            router.fetch_exit(match convoy.chart {
+                Some(chart) => Some(chart.only_exit(router.id, header)),
+                None => router.only_exit(PortId(input), header, network),
+            })
         },
         #[inline(always)]
         move |device, input, words, exit, wires| {
@@ -70,36 +56,18 @@ fn offer_with(
 }
 
 /// In place of the [bits](Exit::to_bits) of an exit that can't be known ahead of time.
-const UNDECIDED: u32 = u32::MAX;
+pub(super) const UNDECIDED: u32 = u32::MAX;
 
 impl Exit {
     #[inline(always)]
-    fn to_bits(self) -> u32 {
+    pub fn to_bits(self) -> u32 {
         u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
     }
 
     #[inline(always)]
-    fn from_bits(bits: u32) -> Self {
+    pub fn from_bits(bits: u32) -> Self {
         Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
     }
-}
-
-/// [`Router::only_exit`] for the direct packets of a plain dragonfly, with no call and no branch that is hard to predict.
-#[inline(always)]
-fn only_exit_in_dragonfly(network: &Network) -> Option<impl Fn(&Router, PortId, &Header) -> Option<Exit>> {
-    let compass = network.topology.compass().filter(|_| network.routing.channels.are_the_classes())?;
-    let Numbering::Regular { per_router, .. } = network.placement.numbering else { return None };
-    Some(
-        #[inline(always)]
-        move |router: &Router, _, header: &Header| {
-            let (goal, place) = per_router.split(header.destination.0);
-            let (onward, is_global) = compass.towards(&router.seat, RouterId(goal))?;
-            let (class, home) = (header.class | u8::from(is_global), router.exit_to_endpoint(place, header));
-            let is_home = goal == router.id.0;
-            let output = PortId(select(is_home, home.output.0.into(), onward) as u16);
-            Some(Exit { output, class, channel: Channel(select(is_home, home.channel.0, class)) })
-        },
-    )
 }
 
 impl Router {
@@ -126,17 +94,40 @@ impl Router {
     #[inline(always)]
     pub(super) fn try_forward(
         &mut self,
-        arrival @ (input, header, words): Arrival,
+        (input, header, words): Arrival,
         (exit, is_settled): (Exit, bool),
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
-        let (ports, hop) = (&self.ports.all[..], exit.hop(header, network));
-        if usize::from(exit.channel.0 | header.channel.0) >= Credits::CHANNELS || input.index() >= ports.len()
-        {
+        let ports = self.ports.all.len();
+        if !exit.fits_wires(header) || input.index() >= ports || exit.output.index() >= ports {
             return declined();
         }
-        let Some(port) = ports.get(exit.output.index()) else { return declined() };
+        let plan = exit.plan(header, network);
+        if let Some(booking) =
+            self.book_plainly((input, plan.credit.amount()), (exit, is_settled), network, wires)
+        {
+            wires.pass_on(words, plan, booking);
+            return true;
+        }
+        std::hint::cold_path();
+        self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
+    }
+
+    /// Books a packet of so many `bytes`, if its exit is settled, it surely has its credit, and its slot is uneventful.
+    #[inline(always)]
+    pub(super) fn book_plainly(
+        &mut self,
+        (input, bytes): (PortId, u32),
+        (exit, is_settled): (Exit, bool),
+        network: &Network,
+        wires: &Wires,
+    ) -> Option<Booking> {
+        let ports = &self.ports.all[..];
+        let (Some(port), true) = (ports.get(exit.output.index()), input.index() < ports.len()) else {
+            std::hint::cold_path();
+            return None;
+        };
         let link = network.timings.of(port.link);
         let [owed, all_owed] = port.credits.bounds(exit.channel.0 % Credits::CHANNELS as u8, wires);
         let is_never_turned = || {
@@ -144,16 +135,15 @@ impl Router {
             exit.is_never_turned(input, self.first_endpoint_port)
         };
         // A port that may be dead, or that any packet waits for, has no uneventful slots.
-        if owed + u64::from(hop.bytes) <= link.buffer()
+        if owed + u64::from(bytes) <= link.buffer()
             && (is_settled || all_owed < link.settled_below() || is_never_turned())
-            && let slot = port.next_slot(link.time_for(hop.bytes), wires.now())
+            && let slot = port.next_slot(link.time_for(bytes), wires.now())
             && port.is_uneventful(slot, network)
         {
-            self.send_on(arrival, (exit, slot), network, wires);
-            return true;
+            return Some(self.book((input, bytes), (exit, slot), network));
         }
         std::hint::cold_path();
-        self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
+        None
     }
 
     /// The same for a packet that may lack its credit, finds others waiting, or passes an edge of the measuring window.
@@ -191,35 +181,41 @@ impl Router {
             return declined();
         }
         let times = [now.time(), port.free_at];
-        self.send_on((input, header, words), (exit, slot), network, wires);
+        wires.pass_on(
+            words,
+            exit.plan(header, network),
+            self.book((input, hop.bytes), (exit, slot), network),
+        );
         let Ports { all, counters, .. } = &mut self.ports;
         all[hop.output.index()].update_counters(&mut counters[hop.output.index()], times, hop.bytes, network);
         true
     }
 
-    /// Books a packet that has its credit, and sends it and the credit for the room that it leaves.
+    /// Books a packet that has its credit, and says where it goes, and the credit for the room that it leaves.
     #[inline(always)]
-    fn send_on(
+    fn book(
         &mut self,
-        (input, header, words): Arrival,
+        (input, bytes): (PortId, u32),
         (exit, slot): (Exit, Slot),
         network: &Network,
-        wires: &mut Wires,
-    ) {
-        let (ports, hop) = (&mut self.ports.all[..], exit.hop(header, network));
-        let port = &mut ports[exit.output.index()];
+    ) -> Booking {
+        let ports = &mut self.ports.all[..];
+        let (back, port) = (&ports[input.index()], &ports[exit.output.index()]);
         let link = network.timings.of(port.link);
         // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
         let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
-        port.note_queue(slot.wait(), hop.bytes, link.rate());
+        let lag = Time(slot.gone_after + network.timings.of(back.link).credit_lag().0);
+        let booking = Booking {
+            onward: Crossing::new(port.peer, port.peer_port.0, flight),
+            back: Crossing::new(back.peer, back.peer_port.0, lag),
+        };
+        let (port, channel) =
+            (&mut ports[exit.output.index()], Channel(exit.channel.0 % Credits::CHANNELS as u8));
+        let hop = Hop { bytes, output: exit.output, hops: 0, class: exit.class, channel };
+        port.note_queue(slot.wait(), bytes, link.rate());
         port.spend_credit(hop);
         port.book(slot, hop);
-        // Read again so late, the count of hops takes no register until then.
-        let amend = |words: &mut _| exit.hop(header, network).amend(words);
-        wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, amend);
-        let input = &ports[input.index()];
-        let delay = Time(slot.gone_after + network.timings.of(input.link).credit_lag().0);
-        input.return_credit((header.channel, hop), delay, wires);
+        booking
     }
 
     #[inline(never)]

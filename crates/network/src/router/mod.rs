@@ -6,6 +6,7 @@
 //! ```
 
 mod buffers;
+mod convoy;
 mod crossbar;
 pub mod design;
 mod egress;
@@ -20,8 +21,6 @@ mod route_view;
 pub mod timings;
 mod voq;
 pub mod wormhole;
-
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_at, touch};
@@ -46,11 +45,10 @@ use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::state::AnyState;
-use crate::topology::compass::Seat;
 use crate::{Context, Network};
 
 /// What every packet looks at comes first.
-#[derive(Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Router {
     pub id: RouterId,
@@ -61,8 +59,6 @@ pub struct Router {
     /// Whether its own links differ in bandwidth, so that a packet may leave faster than it came.
     has_mixed_links: bool,
     plane: u8,
-    /// If it is in a dragonfly.
-    seat: Seat,
     pub ports: Ports,
     queues: Queues,
     hello: HelloState,
@@ -137,7 +133,6 @@ impl Router {
             is_express: false,
             has_mixed_links,
             plane,
-            seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
             ports,
             queues,
             hello: HelloState::start(network, cx),
@@ -429,23 +424,5 @@ impl Router {
             Queues::Crossbar(crossbar) => crossbar.heads().collect(),
             Queues::Wormhole(queues) => queues.fronts().collect(),
         }
-    }
-}
-
-/// Leaves out its seat, which follows from its number.
-impl fmt::Debug for Router {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_struct("Router")
-            .field("id", &self.id)
-            .field("first_endpoint_port", &self.first_endpoint_port)
-            .field("is_express", &self.is_express)
-            .field("has_mixed_links", &self.has_mixed_links)
-            .field("plane", &self.plane)
-            .field("ports", &self.ports)
-            .field("queues", &self.queues)
-            .field("hello", &self.hello)
-            .field("routing", &self.routing)
-            .field("aggregator", &self.aggregator)
-            .finish()
     }
 }

@@ -1,7 +1,7 @@
 //! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
 
 use warpsim_model::kernel::{self, Narrow};
-use warpsim_model::{Header, Hops, Impossible, Model, Wires};
+use warpsim_model::{Convoy, Header, Hops, Impossible, Model, Wires};
 
 use super::run::Run;
 use crate::fetch::AHEAD;
@@ -50,6 +50,23 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
             }
             run.in_hand += 1;
         });
+    }
+
+    #[inline(always)]
+    fn each_in_convoy(
+        self,
+        convoy: impl Convoy<M>,
+        route: impl Fn(&M::Lp, u16, &Header) -> u32,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+    ) {
+        if !self.run.has_convoy {
+            return self.each_routed(route, hop);
+        }
+        let end = self.begin();
+        if !self.run.column.is_planned() {
+            self.run.plan_convoy(convoy, &route);
+        }
+        *self.verdict = Some(self.run.book_until(end, convoy, &route, &hop));
     }
 }
 

@@ -13,6 +13,7 @@
 //!
 //! Nothing here is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
 
+mod convoy;
 mod credits;
 mod fetching;
 mod hops;
@@ -54,7 +55,10 @@ impl<M: Model> Turn<'_, M> {
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
             warmth.is_warm = events >= BUSY * count && is_small && !has_visits;
-            if warmth.is_warm && count > 0 {
+            if stage == 1 && events > 500 && warpsim_model::trial::on(512) {
+                warpsim_model::touch(&lps[..]);
+            }
+            if warmth.is_warm && count > 0 && !warpsim_model::trial::on(1024) {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
             }
@@ -144,7 +148,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, lineup, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, lineup, column, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
@@ -153,7 +157,10 @@ impl<M: Model> Turn<'_, M> {
             stage.filter(|_| is_fast && self.model.has_visits() && (least..=Stub::PLACES).contains(&events));
         let has_leaders = stage.is_some_and(|stage| {
             let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
-            stage != SWITCHES && visited_stage.is_none() && range.contains(&events)
+            !warpsim_model::trial::on(1)
+                && stage != SWITCHES
+                && visited_stage.is_none()
+                && range.contains(&events)
         });
         let (order, tickets, leaders, packet_tickets) = if has_leaders {
             lineup.arrange(
@@ -198,6 +205,10 @@ impl<M: Model> Turn<'_, M> {
             unusual,
             limit,
             has_hops: is_fast && stage.is_none_or(|stage| stage == SWITCHES),
+            has_convoy: stage == Some(SWITCHES)
+                && due.arrivals.len() >= self.setup.tuning.least_lined_up.max(1)
+                && !warpsim_model::trial::on(4),
+            column,
             is_cold,
             leaders,
             tickets,

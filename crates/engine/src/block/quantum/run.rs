@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
+use warpsim_model::kernel::{self, Arrival, Call, Column, Envelope, Key, Narrow};
 use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
 use super::order::Order;
@@ -41,6 +41,9 @@ pub(super) struct Run<'a, M: Model> {
     pub limit: Key,
     /// Whether any of its packets [may hop](Order::may_hop).
     pub has_hops: bool,
+    /// Whether they may do so in a [convoy](super::convoy).
+    pub has_convoy: bool,
+    pub column: &'a mut Column,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
     /// A number for each ticket: the way that its packet is to hop, for so many as are `routed`. Where there are no hops,
