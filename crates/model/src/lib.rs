@@ -166,6 +166,5 @@ pub use tie_order::TieOrder;
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
 pub use wires::batch::{Batch, Lanes};
-pub use wires::convoy::{Booking, Convoy, Crossing, Plan};
 pub use wires::visit::{Visitor, Visits};
 pub use wires::{Header, Hops, PORTS, Wires};

@@ -5,12 +5,10 @@
 //! sends does not change the order of what another does.
 
 pub(crate) mod batch;
-pub(crate) mod convoy;
 pub(crate) mod visit;
 
-use self::convoy::Convoy;
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
-use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
+use crate::{Credit, Envelope, Event, Key, Link, LpId, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
 pub type Header = [u32; 8];
@@ -129,22 +127,30 @@ pub trait Hops<M: Model>: Sized {
     /// The same in two steps, which is quicker. `route` sees each packet some events early. It
     /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
     /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
+    #[inline(always)]
     fn each_routed(
         self,
         route: impl Fn(&M::Lp, u16, &Header) -> u32,
         hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
-    );
-
-    /// The same, but where there are many packets, `hop` gets only those that the `convoy` does not book.
-    #[inline(always)]
-    fn each_in_convoy(
-        self,
-        _convoy: impl Convoy<M>,
-        route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
     ) {
-        self.each_routed(route, hop);
+        self.each_charted(
+            None::<(fn(LpId, u16, &Header) -> u64, fn(&M::Lp, u16, u64))>,
+            #[inline(always)]
+            |lp, port, header| route(lp, port, header).into(),
+            #[inline(always)]
+            |lp, port, header, way, wires| hop(lp, port, header, way as u32, wires),
+        );
     }
+
+    /// The same with a wider number, and with a `chart` if the way follows from the switch's id alone. Its first function
+    /// gives what `route` would, or else zero. It should take no branch, since the engine runs it by vectors for all of a
+    /// quantum's packets, whatever their LPs. Its second prefetches the ports of such a way.
+    fn each_charted(
+        self,
+        chart: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
+        route: impl Fn(&M::Lp, u16, &Header) -> u64,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
+    );
 }
 
 /// One packet, and whether it has hopped.
@@ -158,10 +164,11 @@ impl<M: Model> Hops<M> for Alone<'_, M> {
     }
 
     #[inline(always)]
-    fn each_routed(
+    fn each_charted(
         self,
-        route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+        _: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
+        route: impl Fn(&M::Lp, u16, &Header) -> u64,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         self.each(
             #[inline(always)]

@@ -203,6 +203,13 @@ impl Header {
         u32::from_le(u32::from(hops.to_le()) | u32::from(class) << 16 | u32::from(channel.0) << 24)
     }
 
+    /// The inverse of that.
+    #[inline(always)]
+    pub fn parts_of(last_word: u32) -> (u16, u8, Channel) {
+        let word = last_word.to_le();
+        (u16::from_le(word as u16), (word >> 16) as u8, Channel((word >> 24) as u8))
+    }
+
     #[inline]
     pub fn is_watched(&self) -> bool {
         self.payload & WATCHED != 0

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Column, Contents, Envelope, Itinerary, Key};
+use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
 
 use super::calendar::sorting::Sorter;
 use super::lineup::Lineup;
@@ -16,6 +16,25 @@ const FAIR_SAMPLE: usize = 32;
 /// An event that was not there when its quantum was sorted: its rank, its key and its place.
 pub(super) type Late = Reverse<(u32, Key, u32)>;
 
+/// What a quantum's packets are to do in their hops.
+#[derive(Default)]
+pub(super) struct Ways {
+    /// By place: what the model's chart gives.
+    pub charted: Vec<u64>,
+    /// By ticket.
+    pub routed: Vec<Routed>,
+}
+
+/// An event whose turn is near.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Routed {
+    pub way: u64,
+    /// That of its packet, or `u32::MAX` if it can't hop.
+    pub place: u32,
+    /// Its switch, among the block's LPs.
+    pub lp: u32,
+}
+
 /// A worker's memory for its quanta.
 pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
@@ -23,7 +42,7 @@ pub(super) struct QuantumRoom<E> {
     pub sorter: Sorter,
     pub itinerary: Itinerary,
     pub lineup: Lineup,
-    pub column: Column,
+    pub ways: Ways,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -37,7 +56,7 @@ impl<E> Default for QuantumRoom<E> {
         let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
         Self {
             lineup: Lineup::default(),
-            column: Column::default(),
+            ways: Ways::default(),
             due,
             sorter,
             itinerary,

@@ -3,7 +3,6 @@
 //! It is in this crate only because a handler's [`Context`](crate::Context) works on it directly.
 
 mod buckets;
-mod column;
 mod early;
 mod effects;
 mod itinerary;
@@ -17,7 +16,6 @@ mod stubs;
 mod vectors;
 
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
-pub use column::Column;
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
 pub use itinerary::{Itinerary, Thread};

@@ -15,7 +15,7 @@ const PORT_SHIFT: u32 = LP_SHIFT - Credit::PORT_BITS;
 pub const REACH: Time = Time(1 << PORT_SHIFT);
 
 /// At which LP a narrow event is due, at which of its ports, and when.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed(4))]
 pub struct Address(u64);
 
@@ -109,6 +109,16 @@ pub struct Arrival {
     pub(crate) address: Address,
 }
 
+impl Arrival {
+    /// A copy of its header. Vectors can take five columns of wide words apart, and not ten of narrow ones.
+    #[inline(always)]
+    pub fn header_by_wide_words(&self) -> Header {
+        let wide: [u64; 4] = zerocopy::transmute!(self.header);
+        let is_high = |nth: usize| (nth % 2 == 1) == cfg!(target_endian = "little");
+        std::array::from_fn(|nth| (wide[nth / 2] >> (32 * usize::from(is_high(nth)))) as u32)
+    }
+}
+
 impl Narrow for Arrival {
     #[inline(always)]
     fn address(&self) -> Address {
@@ -183,12 +193,6 @@ impl Refund {
     #[inline(always)]
     pub(crate) fn new(time: Time, to: LpId, credit: Credit, number: u16) -> Self {
         Self { address: Address::new(time, to, credit.port()), numbered: credit.for_port(number) }
-    }
-
-    /// The one whose credit has its number in place of its port.
-    #[inline(always)]
-    pub(crate) fn at(address: Address, numbered: Credit) -> Self {
-        Self { address, numbered }
     }
 
     /// What it gives back.

@@ -6,7 +6,7 @@
 
 use std::hint::select_unpredictable;
 
-use super::lists::{TRAP, UNFILED};
+use super::lists::UNFILED;
 use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, copy_fresh, list_of};
 use crate::{Envelope, Key, Link, LpId, Time};
 
@@ -141,28 +141,7 @@ impl<E: Copy> Quantum<E> {
     /// The list that a routine send is written to, if it is due early enough to be filed.
     #[inline(always)]
     pub(crate) fn list_for(&self, (to, stage): (LpId, usize), time: Time) -> usize {
-        list_for((self.block, self.bucket_scale), (to, stage), time)
+        let bucket = time.0.wrapping_mul(self.bucket_scale) >> (u64::BITS - RING.ilog2());
+        select_unpredictable(self.block.holds(to), list_of(bucket, stage), UNFILED)
     }
-
-    /// Gives that list for a narrow send over a link, with its delay and its time; or the [`TRAP`] if it can't be filed.
-    /// It takes no branch, and reads no table.
-    #[inline(always)]
-    pub(crate) fn narrow_lists(&self) -> impl Fn(Link, Time, Time) -> usize + use<E> {
-        let Self { block, bucket_scale, narrow_filed_before, .. } = *self;
-        let [a, b, c, d] = std::array::from_fn(|class| self.too_soon[class * STAGES].0);
-        #[inline(always)]
-        move |link, delay, time| {
-            let (is_odd, is_high) = (link.kind() & STAGES != 0, link.kind() & (2 * STAGES) != 0);
-            let (low, high) = (select_unpredictable(is_odd, b, a), select_unpredictable(is_odd, d, c));
-            let is_routine = Threshold(select_unpredictable(is_high, high, low)).is_passed_by(delay);
-            let list = list_for((block, bucket_scale), (link.lp(), link.stage()), time);
-            select_unpredictable(is_routine & (time < narrow_filed_before), list, TRAP)
-        }
-    }
-}
-
-#[inline(always)]
-fn list_for((block, bucket_scale): (LpSpan, u64), (to, stage): (LpId, usize), time: Time) -> usize {
-    let bucket = time.0.wrapping_mul(bucket_scale) >> (u64::BITS - RING.ilog2());
-    select_unpredictable(block.holds(to), list_of(bucket, stage), UNFILED)
 }

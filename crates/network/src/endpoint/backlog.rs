@@ -9,9 +9,10 @@
 //! and after anything else has drawn a random number, as a lossy link does.
 
 use std::fmt::{self, Debug};
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Portable, Random, Time, prefetch};
+use warpsim_model::{Bytes, Portable, Random, Time, prefetch_at};
 
 use super::outgoing::Outgoing;
 use crate::Network;
@@ -51,10 +52,15 @@ impl Backlog {
         self.front.as_ref()
     }
 
-    /// Prefetches the second oldest message, or its place.
+    /// Prefetches the second oldest message, or its place if one is `to_be_added`.
     #[inline(always)]
-    pub fn prefetch(&self) {
-        prefetch(&self.stored[..0]);
+    pub fn prefetch(&self, to_be_added: bool) {
+        let is_needed = if to_be_added {
+            self.front.is_some() & (self.stored.capacity() > 0)
+        } else {
+            !self.stored.is_empty()
+        };
+        prefetch_at(select_unpredictable(is_needed, self.stored.as_ptr(), std::ptr::from_ref(self).cast()));
     }
 
     /// Adds a message. Only one that finds the queue empty may be partly sent already.

@@ -306,7 +306,7 @@ impl InFlight {
         let end =
             select_unpredictable(newest.is_empty(), oldest.as_ptr_range().end, newest.as_ptr_range().end);
         prefetch_at(end);
-        prefetch_at(end.wrapping_add(1));
+        prefetch_at(end.wrapping_byte_add(size_of::<Attempt>() - 1));
     }
 
     /// The pieces that are neither acknowledged nor given up.

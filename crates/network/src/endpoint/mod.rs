@@ -93,7 +93,7 @@ impl Endpoint {
             _ => {
                 outbox.prefetch_windows();
                 in_flight.prefetch_newest();
-                outbox.prefetch();
+                outbox.prefetch(matches!(event, Event::Traffic { .. }));
                 let counters = std::ptr::from_ref(&*self.nic.counters);
                 prefetch_at(select_unpredictable(
                     self.nic.has_stalled,

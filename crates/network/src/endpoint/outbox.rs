@@ -142,8 +142,8 @@ impl Outbox {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.queue.prefetch();
+    pub fn prefetch(&self, to_be_added: bool) {
+        self.queue.prefetch(to_be_added);
     }
 
     #[inline(always)]

@@ -125,7 +125,7 @@ impl Port {
         Slot { wait, gone_after, end: Time(now.0.wrapping_add(gone_after)) }
     }
 
-    /// Whether there is nothing to a packet's slot but to [book](Self::book) it, [note its queue](Self::note_queue)
+    /// Whether there is nothing to a packet's slot but to [book](Self::book) it, [note its queue](Self::note_uneventful_queue)
     /// and send the packet.
     #[inline(always)]
     pub fn is_uneventful(&self, slot: Slot, network: &Network) -> bool {
@@ -279,16 +279,14 @@ impl Port {
     }
 
     /// Keeps [`Self::peak_queue`] up to date, where a link of this `rate` is booked so far `ahead` of a packet of so many
-    /// `bytes`. Those are zero if it is counted as [waiting](LinkEnd::waiting) already. It returns the queue.
+    /// `bytes` that has an [uneventful](Self::is_uneventful) slot, if the port [counts those](Self::counts_uneventful_queues).
     #[inline(always)]
-    pub fn note_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) -> u64 {
-        let own = select_unpredictable(ahead > Time::ZERO, bytes, 0);
-        let queue = rate.bytes_in(ahead) + u64::from(self.waiting) + u64::from(own);
-        self.peak_queue = self.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
-        queue
+    pub fn note_uneventful_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) {
+        let queue = booked_queue(ahead, bytes, rate) as u32;
+        self.peak_queue = select_unpredictable(queue > self.peak_queue, queue, self.peak_queue);
     }
 
-    /// The same for a queue that may be too long for the port to count by itself.
+    /// The same for any queue. The `bytes` are zero if the packet is counted as [waiting](LinkEnd::waiting) already.
     #[inline(always)]
     pub fn note_any_queue(
         &mut self,
@@ -297,7 +295,8 @@ impl Port {
         bytes: u32,
         network: &Network,
     ) {
-        let queue = self.note_queue(ahead, bytes, network.links[self.link].rate);
+        let queue = booked_queue(ahead, bytes, network.links[self.link].rate) + u64::from(self.waiting);
+        self.peak_queue = self.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
         if queue >= u32::MAX.into() {
             std::hint::cold_path();
             counters.large_peak = counters.large_peak.max(queue - u64::from(self.waiting) + counters.waiting);
@@ -357,6 +356,12 @@ impl Port {
     pub fn tier(&self, network: &Network) -> Tier {
         network.links[self.link].tier
     }
+}
+
+/// The bytes that a link is booked `ahead` by, and a packet's own if it has to wait for those.
+#[inline(always)]
+fn booked_queue(ahead: Time, bytes: u32, rate: Rate) -> u64 {
+    rate.bytes_in(ahead) + u64::from(select_unpredictable(ahead > Time::ZERO, bytes, 0))
 }
 
 /// The verdict on a credit of so many `bytes`, where only so many were `owed`.

@@ -2,52 +2,56 @@
 
 use std::cell::RefCell;
 
-use warpsim_model::{Booking, Credits, Crossing, Hops, Time, prefetch_one};
+use warpsim_model::{Credit, Hops, PORTS, Time, prefetch_one};
 
-use super::convoy::Plain;
+use super::way::{Chart, Way};
 use super::{Exit, Ports, Queues, Router};
 use crate::credits::device::Device;
-use crate::ids::{Channel, PortId};
-use crate::link_layer::port::{Hop, Slot};
+use crate::ids::PortId;
+use crate::link_layer::port::{Port, Slot};
 use crate::packet::Header;
 use crate::routing::LoadCache;
 use crate::{CreditModel, Network, Wires};
 
-/// A packet's input, and its header as the model and the engine see it.
-type Arrival<'a> = (PortId, &'a Header, &'a warpsim_model::Header);
+/// A packet's input, and its header as the engine sees it.
+type Arrival<'a> = (PortId, &'a warpsim_model::Header);
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
 pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
-    let (convoy, loads) = (Plain::new(network), &RefCell::default());
-    hops.each_in_convoy(
-        convoy,
+    let (chart, loads) = (Chart::of(network), &RefCell::default());
+    hops.each_charted(
+        chart.map(|chart| {
+            (
+                inline(
+                    #[inline(always)]
+                    move |lp, _, words| chart.way(lp, words).0,
+                ),
+                fetch_ports,
+            )
+        }),
         #[inline(always)]
         move |device, input, words| {
-            let Device::Router(router) = device else { return UNDECIDED };
+            let Device::Router(router) = device else { return Way::UNDECIDED.0 };
             router.fetch_port(PortId(input));
             let Some(header) = Header::of_direct(words) else {
                 std::hint::cold_path();
-                return router.route_indirect(PortId(input), words, network);
+                return router.route_indirect(PortId(input), words, network).0;
             };
-            router.fetch_exit(match convoy.chart {
-                Some(chart) => Some(chart.only_exit(router.id, header)),
-                None => router.only_exit(PortId(input), header, network),
-            })
+            let way = match &chart {
+                Some(chart) => chart.direct_way(router.id, header),
+                None => router.only_way(PortId(input), header, network),
+            };
+            router.fetch_exit(way).0
         },
         #[inline(always)]
-        move |device, input, words, exit, wires| {
+        move |device, input, words, way, wires| {
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();
             };
-            if let Some(header) = Header::of(words).filter(|_| exit != UNDECIDED) {
-                return router.try_forward(
-                    (input, header, words),
-                    (Exit::from_bits(exit), false),
-                    network,
-                    wires,
-                );
+            if Way(way) != Way::UNDECIDED {
+                return router.try_forward((input, words), (Way(way), false), network, wires);
             }
             std::hint::cold_path();
             router.choose_and_forward((input, words), &mut loads.borrow_mut(), network, &mut wires.reborrow())
@@ -55,102 +59,104 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
     );
 }
 
-/// In place of the [bits](Exit::to_bits) of an exit that can't be known ahead of time.
-pub(super) const UNDECIDED: u32 = u32::MAX;
+/// Gives a closure the type of a chart's.
+#[inline(always)]
+fn inline<F: Fn(warpsim_model::LpId, u16, &warpsim_model::Header) -> u64>(way: F) -> F {
+    way
+}
 
-impl Exit {
-    #[inline(always)]
-    pub fn to_bits(self) -> u32 {
-        u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
-    }
-
-    #[inline(always)]
-    pub fn from_bits(bits: u32) -> Self {
-        Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
+#[inline(always)]
+fn fetch_ports(device: &Device, input: u16, way: u64) {
+    if let Device::Router(router) = device {
+        router.fetch_port(PortId(input));
+        router.fetch_port(Way(way).hop().output);
     }
 }
 
 impl Router {
-    /// Prefetches the port of an exit, if there is one, and returns its bits.
+    /// By its [only exit](Self::only_exit), if it has one.
     #[inline(always)]
-    fn fetch_exit(&self, exit: Option<Exit>) -> u32 {
-        let Some(exit) = exit else {
-            std::hint::cold_path();
-            prefetch_one(&self.queues);
-            return UNDECIDED;
-        };
-        self.fetch_port(exit.output);
-        exit.to_bits()
+    fn only_way(&self, input: PortId, header: &Header, network: &Network) -> Way {
+        let exit = self.only_exit(input, header, network);
+        exit.map_or(
+            Way::UNDECIDED,
+            #[inline(always)]
+            |exit| Way::new(exit, header, network.transport.header),
+        )
     }
 
-    /// The same for the [only exit](Self::only_exit) of a packet that is not direct.
+    /// Prefetches the output of a way, if it is decided.
+    #[inline(always)]
+    fn fetch_exit(&self, way: Way) -> Way {
+        if way == Way::UNDECIDED {
+            std::hint::cold_path();
+            prefetch_one(&self.queues);
+        } else {
+            self.fetch_port(way.hop().output);
+        }
+        way
+    }
+
+    /// The same for the only way of a packet that is not direct.
     #[inline(never)]
-    fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
-        self.fetch_exit(Header::of(words).and_then(|header| self.only_exit(input, header, network)))
+    fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> Way {
+        self.fetch_exit(
+            Header::of(words).map_or(Way::UNDECIDED, |header| self.only_way(input, header, network)),
+        )
+    }
+
+    /// As [`Self::try_forward`], for an exit that has just been chosen.
+    #[inline(always)]
+    pub(super) fn try_exit(
+        &mut self,
+        (input, header, words): (PortId, &Header, &warpsim_model::Header),
+        (exit, is_settled): (Exit, bool),
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        let way = Way::new(exit, header, network.transport.header);
+        way != Way::UNDECIDED && self.try_forward((input, words), (way, is_settled), network, wires)
     }
 
     /// [Forwards](super::Ports::forward) a packet or queues it, if its exit is [settled](Self::is_settled) and its link can't
     /// lose it. It says whether it did.
     #[inline(always)]
-    pub(super) fn try_forward(
+    fn try_forward(
         &mut self,
-        (input, header, words): Arrival,
-        (exit, is_settled): (Exit, bool),
+        arrival @ (input, words): Arrival,
+        (way, is_settled): (Way, bool),
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
-        let ports = self.ports.all.len();
-        if !exit.fits_wires(header) || input.index() >= ports || exit.output.index() >= ports {
+        let (ports, hop) = (&mut self.ports.all[..], way.hop());
+        let (Some(port), true) = (ports.get(hop.output.index()), input.index() < ports.len()) else {
             return declined();
-        }
-        let plan = exit.plan(header, network);
-        if let Some(booking) =
-            self.book_plainly((input, plan.credit.amount()), (exit, is_settled), network, wires)
+        };
+        let link = network.timings.of(port.link);
+        let [owed, all_owed] = port.credits.bounds(hop.channel.0, wires);
+        let is_never_turned = || {
+            std::hint::cold_path();
+            super::is_never_turned([input, hop.output], self.first_endpoint_port)
+        };
+        // A port that may be dead, or that any packet waits for, has no uneventful slots.
+        if owed + u64::from(hop.bytes) <= link.buffer()
+            && (is_settled || all_owed < link.settled_below() || is_never_turned())
+            && let slot = port.next_slot(link.time_for(hop.bytes), wires.now())
+            && port.is_uneventful(slot, network)
         {
-            wires.pass_on(words, plan, booking);
+            ports[hop.output.index()].note_uneventful_queue(slot.wait(), hop.bytes, link.rate());
+            send_on(ports, arrival, (way, slot), network, wires);
             return true;
         }
         std::hint::cold_path();
-        self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
-    }
-
-    /// Books a packet of so many `bytes`, if its exit is settled, it surely has its credit, and its slot is uneventful.
-    #[inline(always)]
-    pub(super) fn book_plainly(
-        &mut self,
-        (input, bytes): (PortId, u32),
-        (exit, is_settled): (Exit, bool),
-        network: &Network,
-        wires: &Wires,
-    ) -> Option<Booking> {
-        let ports = &self.ports.all[..];
-        let (Some(port), true) = (ports.get(exit.output.index()), input.index() < ports.len()) else {
-            std::hint::cold_path();
-            return None;
-        };
-        let link = network.timings.of(port.link);
-        let [owed, all_owed] = port.credits.bounds(exit.channel.0 % Credits::CHANNELS as u8, wires);
-        let is_never_turned = || {
-            std::hint::cold_path();
-            exit.is_never_turned(input, self.first_endpoint_port)
-        };
-        // A port that may be dead, or that any packet waits for, has no uneventful slots.
-        if owed + u64::from(bytes) <= link.buffer()
-            && (is_settled || all_owed < link.settled_below() || is_never_turned())
-            && let slot = port.next_slot(link.time_for(bytes), wires.now())
-            && port.is_uneventful(slot, network)
-        {
-            return Some(self.book((input, bytes), (exit, slot), network));
-        }
-        std::hint::cold_path();
-        None
+        self.forward_or_queue((input, way, is_settled), words, network, &mut wires.reborrow())
     }
 
     /// The same for a packet that may lack its credit, finds others waiting, or passes an edge of the measuring window.
     #[inline(never)]
     fn forward_or_queue(
         &mut self,
-        (input, exit, is_settled): (PortId, u32, bool),
+        (input, way, is_settled): (PortId, Way, bool),
         words: &warpsim_model::Header,
         network: &Network,
         wires: &mut Wires,
@@ -158,10 +164,10 @@ impl Router {
         let (Some(header), Queues::Voq(queues)) = (Header::of(words), &mut self.queues) else {
             return declined();
         };
-        let (exit, now) = (Exit::from_bits(exit), wires.moment());
-        let (port, hop) = (&self.ports[exit.output], exit.hop(header, network));
+        let (hop, now) = (way.hop(), wires.moment());
+        let port = &self.ports[hop.output];
         let is_settled = is_settled
-            || exit.is_never_turned(input, self.first_endpoint_port)
+            || super::is_never_turned([input, hop.output], self.first_endpoint_port)
             || port.load_at(network, now) < network.routing.waypoints_from;
         if port.fragile || !is_settled {
             return false;
@@ -180,42 +186,10 @@ impl Router {
         if !port.is_only_counted(slot, now.time()) {
             return declined();
         }
-        let times = [now.time(), port.free_at];
-        wires.pass_on(
-            words,
-            exit.plan(header, network),
-            self.book((input, hop.bytes), (exit, slot), network),
-        );
-        let Ports { all, counters, .. } = &mut self.ports;
+        let (times, Ports { all, counters, .. }) = ([now.time(), port.free_at], &mut self.ports);
+        send_on(all, (input, words), (way, slot), network, wires);
         all[hop.output.index()].update_counters(&mut counters[hop.output.index()], times, hop.bytes, network);
         true
-    }
-
-    /// Books a packet that has its credit, and says where it goes, and the credit for the room that it leaves.
-    #[inline(always)]
-    fn book(
-        &mut self,
-        (input, bytes): (PortId, u32),
-        (exit, slot): (Exit, Slot),
-        network: &Network,
-    ) -> Booking {
-        let ports = &mut self.ports.all[..];
-        let (back, port) = (&ports[input.index()], &ports[exit.output.index()]);
-        let link = network.timings.of(port.link);
-        // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
-        let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
-        let lag = Time(slot.gone_after + network.timings.of(back.link).credit_lag().0);
-        let booking = Booking {
-            onward: Crossing::new(port.peer, port.peer_port.0, flight),
-            back: Crossing::new(back.peer, back.peer_port.0, lag),
-        };
-        let (port, channel) =
-            (&mut ports[exit.output.index()], Channel(exit.channel.0 % Credits::CHANNELS as u8));
-        let hop = Hop { bytes, output: exit.output, hops: 0, class: exit.class, channel };
-        port.note_queue(slot.wait(), bytes, link.rate());
-        port.spend_credit(hop);
-        port.book(slot, hop);
-        booking
     }
 
     #[inline(never)]
@@ -232,7 +206,7 @@ impl Router {
             && !matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
         let Some(header) = Header::of(words).filter(|_| !may_turn) else { return false };
         let Some(exit) = self.chosen_exit((input, header), loads, network, wires) else { return false };
-        self.try_forward((input, header, words), (exit, false), network, wires)
+        self.try_exit((input, header, words), (exit, false), network, wires)
     }
 
     /// The way out of a packet that may have several, if it can be [foreseen](crate::routing::Routing::foresee).
@@ -274,6 +248,33 @@ impl Router {
             channel: routing.channel(header, class),
         })
     }
+}
+
+/// Books a packet that has its credit, and sends it and the credit for the room that it leaves.
+#[inline(always)]
+fn send_on(
+    ports: &mut [Port],
+    (input, words): Arrival,
+    (way, slot): (Way, Slot),
+    network: &Network,
+    wires: &mut Wires,
+) {
+    let hop = way.hop();
+    let port = &mut ports[hop.output.index()];
+    let link = network.timings.of(port.link);
+    // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
+    let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
+    port.spend_credit(hop);
+    port.book(slot, hop);
+    wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, |words| words[7] = way.last_word());
+    let (input, credit) = (&ports[input.index()], way.credit());
+    let delay = Time(slot.gone_after + network.timings.of(input.link).credit_lag().0);
+    wires.return_credit(
+        input.peer,
+        delay,
+        Credit::truncated(input.peer_port.0, credit.channel(), hop.bytes),
+        credit.port(),
+    );
 }
 
 /// Unless each way out says that it is rare, the compiler takes the end of the hop for rare, and gives it no registers.

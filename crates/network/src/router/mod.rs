@@ -6,7 +6,6 @@
 //! ```
 
 mod buffers;
-mod convoy;
 mod crossbar;
 pub mod design;
 mod egress;
@@ -20,6 +19,7 @@ mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
+mod way;
 pub mod wormhole;
 
 use serde::{Deserialize, Serialize};
@@ -83,13 +83,13 @@ struct Exit {
     channel: Channel,
 }
 
-impl Exit {
-    /// Only a packet that comes from an endpoint and goes to a router may be given a waypoint.
-    #[inline(always)]
-    fn is_never_turned(self, input: PortId, first_endpoint_port: u16) -> bool {
-        input.0 < first_endpoint_port || self.output.0 >= first_endpoint_port
-    }
+/// Only a packet that comes from an endpoint and goes to a router may be given a waypoint.
+#[inline(always)]
+fn is_never_turned([input, output]: [PortId; 2], first_endpoint_port: u16) -> bool {
+    input.0 < first_endpoint_port || output.0 >= first_endpoint_port
+}
 
+impl Exit {
     #[inline(always)]
     fn hop(self, packet: &Header, network: &Network) -> Hop {
         let Self { output, class, channel } = self;
@@ -232,7 +232,7 @@ impl Router {
     fn is_settled(&self, exit: Exit, input: PortId, network: &Network, cx: &Context) -> bool {
         let port = &self.ports[exit.output];
         !port.dead
-            && (exit.is_never_turned(input, self.first_endpoint_port)
+            && (is_never_turned([input, exit.output], self.first_endpoint_port)
                 || port.load(network, cx) < network.routing.waypoints_from)
     }
 
@@ -298,7 +298,7 @@ impl Router {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let arrival = (packet.input, &packet.header, &packet.words());
-        if self.is_express && self.try_forward(arrival, (exit, true), network, &mut cx.wires()) {
+        if self.is_express && self.try_exit(arrival, (exit, true), network, &mut cx.wires()) {
             return Ok(());
         }
         std::hint::cold_path();

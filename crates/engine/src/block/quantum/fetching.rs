@@ -50,16 +50,6 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Fetches for the events that are a few after the hop [in hand](Self::in_hand), of whatever kind.
-    #[inline(never)]
-    pub fn fetch_for_hops(&self) {
-        let unfetched = if self.in_hand == 0 { 0 } else { self.in_hand + 2 * AHEAD };
-        for far in self.tickets.iter().take(self.in_hand + 2 * AHEAD + 1).skip(unfetched) {
-            fetch_lp(self.receiver(far.place), self.lps, self.block.start);
-        }
-        self.tickets.get(self.in_hand + AHEAD).inspect(|near| self.anticipate_at(near.place));
-    }
-
     #[inline(always)]
     pub fn anticipate_at(&self, place: u32) {
         match self.arrivals.get(place as usize) {

@@ -1,9 +1,11 @@
 //! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
 
-use warpsim_model::kernel::{self, Narrow};
-use warpsim_model::{Convoy, Header, Hops, Impossible, Model, Wires};
+use warpsim_model::kernel::{self, Arrival, Narrow, by_vectors};
+use warpsim_model::{Event, Header, Hops, Impossible, LpId, Model, Wires};
 
 use super::run::Run;
+use crate::block::calendar::sorting::Ticket;
+use crate::block::quantum_room::Routed;
 use crate::fetch::AHEAD;
 use crate::panics::hook;
 
@@ -15,59 +17,81 @@ pub(super) struct Streak<'a, 'run, M: Model> {
 }
 
 /// Packets are routed so many at a time, and at least [`AHEAD`] events early.
-const BATCH: usize = 24;
+const BATCH: usize = 32;
+/// With fewer packets, vectors do not pay.
+const LEAST_CHARTED: usize = 24;
 
 impl<M: Model> Hops<M> for Streak<'_, '_, M> {
     #[inline(always)]
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool) {
-        let end = self.begin();
-        *self.verdict = Some(self.run.hop_until::<false>(
-            end,
+        let (model, is_cold) = (self.run.call.model, self.run.is_cold);
+        let route = |switch: &M::Lp, port, header: &Header| {
+            if is_cold && let Some(event) = &M::Event::from_packet(port, header) {
+                hook("`anticipate`", || model.anticipate(switch, event));
+            }
+            0
+        };
+        self.each_routed(
+            route,
             #[inline(always)]
             |switch, port, header, _, wires| hop(switch, port, header, wires),
-        ));
+        );
     }
 
     #[inline(always)]
-    fn each_routed(
+    fn each_charted(
         self,
-        route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+        chart: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
+        route: impl Fn(&M::Lp, u16, &Header) -> u64,
+        hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         let (end, Self { run, verdict, .. }) = (self.begin(), self);
+        let chart = chart.filter(|_| run.arrivals.len() >= LEAST_CHARTED && !warpsim_model::trial::on(4));
+        if run.routed == 0 {
+            run.begin_routing();
+            chart.as_ref().inspect(|(way, _)| chart_all(run.arrivals, *way, &mut run.ways.charted));
+        }
         *verdict = Some(loop {
             if run.routed <= run.in_hand + AHEAD && run.routed < run.tickets.len() {
-                run.route_batch(&route);
+                match &chart {
+                    Some((_, fetch)) => run.route_batch::<true>(fetch, &route),
+                    None => run.route_batch::<false>(&|_, _, _| {}, &route),
+                }
             }
             let ready = if run.routed < run.tickets.len() { end.min(run.routed - AHEAD) } else { end };
-            let verdict = run.hop_until::<true>(
-                ready,
-                #[inline(always)]
-                |switch, port, header, way, wires| hop(switch, port, header, way, wires),
-            );
+            let verdict = run.hop_until(ready, &hop);
             if verdict.is_err() || ready == end || run.call.effects.quantum.needs_attention {
                 break verdict;
             }
             run.in_hand += 1;
         });
     }
+}
 
-    #[inline(always)]
-    fn each_in_convoy(
-        self,
-        convoy: impl Convoy<M>,
-        route: impl Fn(&M::Lp, u16, &Header) -> u32,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
-    ) {
-        if !self.run.has_convoy {
-            return self.each_routed(route, hop);
-        }
-        let end = self.begin();
-        if !self.run.column.is_planned() {
-            self.run.plan_convoy(convoy, &route);
-        }
-        *self.verdict = Some(self.run.book_until(end, convoy, &route, &hop));
-    }
+/// Finds the ways of all the packets, as they lie.
+#[inline(never)]
+fn chart_all(arrivals: &[Arrival], way: impl Fn(LpId, u16, &Header) -> u64 + Copy, ways: &mut Vec<u64>) {
+    const AT_A_TIME: usize = 256;
+    ways.clear();
+    hook("the `chart` of a hop", || {
+        by_vectors(
+            #[inline(always)]
+            move |_| {
+                // The compiler can tell that these are not among what the model reads, and so dares to use vectors.
+                let mut some = [0; AT_A_TIME];
+                for arrivals in arrivals.chunks(AT_A_TIME) {
+                    for (arrival, found) in arrivals.iter().zip(&mut some) {
+                        *found = way(
+                            arrival.address().to(),
+                            arrival.address().port(),
+                            &arrival.header_by_wide_words(),
+                        );
+                    }
+                    ways.extend_from_slice(&some[..arrivals.len()]);
+                }
+            },
+        )
+    });
 }
 
 impl<M: Model> Streak<'_, '_, M> {
@@ -87,32 +111,58 @@ impl<M: Model> Streak<'_, '_, M> {
 }
 
 impl<M: Model> Run<'_, M> {
-    /// Routes the next packets. In a loop this short the processor works on several at once, and their ports have come
-    /// by the time that they hop.
     #[inline(never)]
-    fn route_batch(&mut self, route: &impl Fn(&M::Lp, u16, &Header) -> u32) {
+    fn begin_routing(&mut self) {
+        let routed = &mut self.ways.routed;
+        routed.resize(routed.len().max(self.tickets.len()), Routed::default());
+        if self.is_cold {
+            self.fetch_switches(0..BATCH);
+        }
+        if !self.events.is_empty() {
+            self.anticipate_envelopes();
+        }
+    }
+
+    /// Routes the next packets, or only fetches for those that are charted. In a loop this short the processor works on
+    /// several at once, and their ports have come by the time that they hop.
+    #[inline(never)]
+    fn route_batch<const IS_CHARTED: bool>(
+        &mut self,
+        fetch: &impl Fn(&M::Lp, u16, u64),
+        route: &impl Fn(&M::Lp, u16, &Header) -> u64,
+    ) {
         let batch = self.routed..self.tickets.len().min(self.routed + BATCH);
         self.routed = batch.end;
         if self.is_cold {
-            self.fetch_switches(if batch.start == 0 { 0 } else { batch.end }..batch.end + BATCH);
-        }
-        if batch.start == 0 && !self.events.is_empty() {
-            self.anticipate_envelopes();
+            self.fetch_switches(batch.end..batch.end + BATCH);
         }
         let (arrivals, lps, first_lp, order) = (self.arrivals, &*self.lps, self.block.start, self.order);
-        let batch = self.tickets[batch.clone()].iter().zip(&mut self.notes[batch]);
+        let charted = &self.ways.charted[..if IS_CHARTED { arrivals.len() } else { 0 }];
+        let batch = self.tickets[batch.clone()].iter().zip(&mut self.ways.routed[batch]);
         hook(
             "the `route` of a hop",
             #[inline(always)]
             || {
-                for (ticket, way) in batch {
-                    if let Some(arrival) = arrivals.get(ticket.place as usize)
-                        && order.may_hop(arrival.address().to())
-                    {
-                        let address = arrival.address();
-                        let switch = &lps[address.to().0.wrapping_sub(first_lp) as usize].process.state;
-                        *way = route(switch, address.port(), &arrival.header);
+                for (&Ticket { place, .. }, routed) in batch {
+                    let Some(arrival) =
+                        arrivals.get(place as usize).filter(|it| order.may_hop(it.address().to()))
+                    else {
+                        routed.place = u32::MAX;
+                        continue;
+                    };
+                    let (port, lp) =
+                        (arrival.address().port(), arrival.address().to().0.wrapping_sub(first_lp));
+                    let switch = &lps[lp as usize].process.state;
+                    let mut way = if IS_CHARTED { charted[place as usize] } else { 0 };
+                    if way != 0 {
+                        fetch(switch, port, way);
+                    } else {
+                        if IS_CHARTED {
+                            std::hint::cold_path();
+                        }
+                        way = route(switch, port, &arrival.header);
                     }
+                    *routed = Routed { way, place, lp };
                 }
             },
         );
@@ -120,43 +170,46 @@ impl<M: Model> Run<'_, M> {
 
     /// Runs the tickets from the one in hand to the one before `end`, or to one that needs attention. The last stays in hand.
     #[inline(never)]
-    fn hop_until<const IS_ROUTED: bool>(
+    fn hop_until(
         &mut self,
         end: usize,
-        hop: impl Fn(&mut M::Lp, u16, &Header, u32, &mut Wires<M>) -> bool,
+        hop: &impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) -> Result<(), Impossible> {
-        let tickets = &self.tickets[..end];
-        // The count is kept only in memory, since the hop needs every register.
-        while let Some(ticket) = tickets.get(self.in_hand) {
-            if !IS_ROUTED && self.is_cold {
-                std::hint::cold_path();
-                self.fetch_for_hops();
-            }
-            let has_hopped = match self.arrivals.get(ticket.place as usize) {
-                Some(arrival) if self.order.may_hop(arrival.address().to()) => {
-                    let (address, way) =
-                        (arrival.address(), if IS_ROUTED { self.notes[self.in_hand] } else { 0 });
-                    let switch =
-                        &mut self.lps[address.to().0.wrapping_sub(self.block.start) as usize].process.state;
-                    let wires = &mut kernel::wires_of(arrival, self.order.base, self.call.effects);
-                    hop(switch, address.port(), &arrival.header, way, wires)
+        by_vectors(
+            #[inline(always)]
+            move |_| {
+                while self.in_hand < end {
+                    let (arrivals, base, lps, effects) =
+                        (self.arrivals, self.order.base, &mut *self.lps, &mut *self.call.effects);
+                    let mut rest = self.ways.routed[self.in_hand..end].iter();
+                    let has_hopped = loop {
+                        let Some(&Routed { way, place, lp }) = rest.next() else { break true };
+                        let (Some(arrival), Some(lp)) =
+                            (arrivals.get(place as usize), lps.get_mut(lp as usize))
+                        else {
+                            std::hint::cold_path();
+                            break false;
+                        };
+                        let wires = &mut kernel::wires_of(arrival, base, effects);
+                        let has_hopped =
+                            hop(&mut lp.process.state, arrival.address().port(), &arrival.header, way, wires);
+                        if !has_hopped || effects.quantum.needs_attention {
+                            std::hint::cold_path();
+                            break has_hopped;
+                        }
+                    };
+                    self.in_hand = end - rest.len() - 1;
+                    if !has_hopped {
+                        self.handle_in_hand()?;
+                    }
+                    if self.call.effects.quantum.needs_attention {
+                        return Ok(());
+                    }
+                    self.in_hand += 1;
                 }
-                _ => {
-                    std::hint::cold_path();
-                    false
-                }
-            };
-            if !has_hopped {
-                std::hint::cold_path();
-                self.handle_in_hand()?;
-            }
-            if self.call.effects.quantum.needs_attention {
-                std::hint::cold_path();
-                return Ok(());
-            }
-            self.in_hand += 1;
-        }
-        self.in_hand -= 1;
-        Ok(())
+                self.in_hand -= 1;
+                Ok(())
+            },
+        )
     }
 }

@@ -29,14 +29,11 @@ impl<M: Model> Run<'_, M> {
         }
         loop {
             match (catch_in_loop(|| self.run_rest()), self.running) {
-                (Ok(Ok(())), _) => break,
-                (_, Running::Hop) => break self.abandon(),
+                (Ok(Ok(())), _) => return,
+                (_, Running::Hop) => return self.abandon(),
                 (Ok(Err(reason)), _) => self.fail(&reason),
                 (Err(why), _) => panic!("{why}"),
             }
-        }
-        if self.column.is_planned() && catch("a convoy", || self.send_convoy()).flatten().is_err() {
-            self.abandon();
         }
     }
 

@@ -13,7 +13,6 @@
 //!
 //! Nothing here is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
 
-mod convoy;
 mod credits;
 mod fetching;
 mod hops;
@@ -148,7 +147,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, lineup, column, .. } = quantum_room;
+        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, lineup, ways, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
@@ -205,10 +204,7 @@ impl<M: Model> Turn<'_, M> {
             unusual,
             limit,
             has_hops: is_fast && stage.is_none_or(|stage| stage == SWITCHES),
-            has_convoy: stage == Some(SWITCHES)
-                && due.arrivals.len() >= self.setup.tuning.least_lined_up.max(1)
-                && !warpsim_model::trial::on(4),
-            column,
+            ways,
             is_cold,
             leaders,
             tickets,

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use warpsim_model::kernel::{self, Arrival, Call, Column, Envelope, Key, Narrow};
+use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
 use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
 use super::order::Order;
 use crate::block::calendar::sorting::Ticket;
-use crate::block::quantum_room::Late;
+use crate::block::quantum_room::{Late, Ways};
 use crate::block::{Bug, FastPathFailure, Lp};
 use crate::current_event::{self, CurrentEvent};
 use crate::ledger::Counting;
@@ -41,14 +41,12 @@ pub(super) struct Run<'a, M: Model> {
     pub limit: Key,
     /// Whether any of its packets [may hop](Order::may_hop).
     pub has_hops: bool,
-    /// Whether they may do so in a [convoy](super::convoy).
-    pub has_convoy: bool,
-    pub column: &'a mut Column,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
-    /// A number for each ticket: the way that its packet is to hop, for so many as are `routed`. Where there are no hops,
-    /// they are for [fetching ahead](super::fetching).
+    /// A number for each ticket, for [fetching ahead](super::fetching).
     pub notes: &'a mut [u32],
+    pub ways: &'a mut Ways,
+    /// How many tickets have their ways.
     pub routed: usize,
     /// The places of the packets and of the envelopes that have no tickets, and are yet to run.
     pub leaders: [&'a [u32]; 2],
