@@ -1,33 +1,44 @@
-//! A record of a host's rounds of GVT, for finding out what bounds a run on a cluster.
+//! A record of a host's rounds and of its workers' steps, for finding out what bounds a run.
 //!
-//! If `WARPSIM_TIMELINE` names a folder, each host appends a line to `RANK.csv` there for every round.
+//! If `WARPSIM_TIMELINE` names a folder, each host appends a line to `RANK.csv` there for every round of GVT, and one to
+//! `RANK.steps` for every step of a worker. `scripts/where-time-goes` reads the second.
 
+use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use warpsim_engine::gvt::Report;
 
-// It shows what bounds a run on a cluster, and gains no speed; its cost was not measured. It is off since it writes a
-// line for every round. Set it when more machines don't help. See journal/more-machines.md.
+// It shows what bounds a run, and gains no speed. It is off since it writes a line for every step, some 10 MB a second.
+// Set it before choosing what to speed up, or when more machines don't help. See journal/where-time-goes.md.
 const VARIABLE: &str = "WARPSIM_TIMELINE";
 const HEADING: &str =
     "unix_s,gvt_ps,committed,processed,rolled_back,frame_bytes,host_safe_s,host_awaited_s\n";
+const STEPS_HEADING: &str = "unix_ns,worker,step,ns,processed\n";
+const BYTES_IN_A_WRITE: usize = 1 << 16;
 
-/// The file, which all of a host's workers append to.
-pub(crate) struct Timeline(File);
+/// The files, which all of a host's workers append to.
+pub(crate) struct Timeline {
+    rounds: File,
+    steps: File,
+}
 
 impl Timeline {
     /// Opens the file of the host with this rank, if one was asked for.
     pub fn open(rank: usize) -> io::Result<Option<Self>> {
         let Some(folder) = std::env::var_os(VARIABLE).map(PathBuf::from) else { return Ok(None) };
         std::fs::create_dir_all(&folder)?;
-        let mut file = File::options().create(true).append(true).open(folder.join(format!("{rank}.csv")))?;
-        if file.metadata()?.len() == 0 {
-            file.write_all(HEADING.as_bytes())?;
-        }
-        Ok(Some(Self(file)))
+        let open = |kind: &str, heading: &str| {
+            let mut file =
+                File::options().create(true).append(true).open(folder.join(format!("{rank}.{kind}")))?;
+            if file.metadata()?.len() == 0 {
+                file.write_all(heading.as_bytes())?;
+            }
+            io::Result::Ok(file)
+        };
+        Ok(Some(Self { rounds: open("csv", HEADING)?, steps: open("steps", STEPS_HEADING)? }))
     }
 
     /// Records a round of the whole run, and two of this host's times so far: that which its workers have spent on safe
@@ -39,6 +50,33 @@ impl Timeline {
         let line = format!(
             "{now:.5},{gvt},{committed},{processed},{rolled_back},{frame_bytes},{safe:.5},{awaited:.5}\n"
         );
-        (&self.0).write_all(line.as_bytes())
+        (&self.rounds).write_all(line.as_bytes())
+    }
+}
+
+/// The steps of one worker that are not yet in its host's file.
+pub(crate) struct Steps<'a> {
+    file: &'a File,
+    worker: usize,
+    lines: Vec<u8>,
+}
+
+impl<'a> Steps<'a> {
+    pub fn new(timeline: &'a Timeline, worker: usize) -> Self {
+        Self { file: &timeline.steps, worker, lines: Vec::new() }
+    }
+
+    /// Records a step that has just ended, and how many events the worker has run so far.
+    #[cold]
+    pub fn record(&mut self, step: &dyn Debug, length: Duration, processed: u64) -> io::Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        writeln!(self.lines, "{now},{},{step:?},{},{processed}", self.worker, length.as_nanos())?;
+        if self.lines.len() < BYTES_IN_A_WRITE { Ok(()) } else { self.flush() }
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.write_all(&self.lines)?;
+        self.lines.clear();
+        Ok(())
     }
 }

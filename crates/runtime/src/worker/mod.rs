@@ -4,6 +4,7 @@ pub(crate) mod pause_point;
 pub(crate) mod threads;
 pub(crate) mod waiting;
 
+use std::fmt::Debug;
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::os::fd::AsFd;
@@ -20,7 +21,7 @@ use warpsim_model::{Bytes, Model, Random};
 use crate::metrics::load;
 use crate::metrics::memory_gauge::MemoryGauge;
 use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
-use crate::metrics::timeline::Timeline;
+use crate::metrics::timeline::{Steps, Timeline};
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::pool::gateway::WorkerTransport;
 use crate::pool::{fork, seat};
@@ -125,6 +126,7 @@ impl Template {
                     cpu: Duration::ZERO,
                     cuts: 0,
                     timeline: timeline.as_ref(),
+                    steps: timeline.as_ref().map(|timeline| Steps::new(timeline, me)),
                     memory: MemoryGauge::new(heap, me, seats, inherited),
                 })
             });
@@ -169,6 +171,7 @@ struct Seat<'a, M: Model> {
     /// How many checkpoints it has sent its part of.
     cuts: u64,
     timeline: Option<&'a Timeline>,
+    steps: Option<Steps<'a>>,
     memory: MemoryGauge,
 }
 
@@ -216,6 +219,7 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::Opened(demand) => {
                     may_steal = false;
+                    self.record_step(&format_args!("Opened"), Duration::ZERO)?;
                     self.waiter.note_opened(demand == Demand::Solo);
                     match demand {
                         Demand::Solo => {}
@@ -225,7 +229,9 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::Outcome(outcome) => {
                     let flow = self.send_outcome(outcome)?;
-                    self.time.checkpoints += self.stopwatch.lap();
+                    let lap = self.stopwatch.lap();
+                    self.time.checkpoints += lap;
+                    self.record_step(&Work::Saving, lap)?;
                     if flow.is_break() {
                         return Ok(flow);
                     }
@@ -235,6 +241,7 @@ impl<M: Model> Seat<'_, M> {
     }
 
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
+        self.steps.as_mut().map_or(Ok(()), Steps::flush)?;
         let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
             match ledger.output.take_rows() {
@@ -270,7 +277,12 @@ impl<M: Model> Seat<'_, M> {
         self.region.safe_nanoseconds(self.me).store(self.time.safe.as_nanos() as u64, Relaxed);
         let on_events = self.time.safe + self.time.speculative;
         self.region.event_nanoseconds(self.me).store(on_events.as_nanos() as u64, Relaxed);
-        Ok(())
+        self.record_step(&work, lap)
+    }
+
+    fn record_step(&mut self, step: &dyn Debug, length: Duration) -> io::Result<()> {
+        let Self { steps: Some(steps), worker, .. } = self else { return Ok(()) };
+        steps.record(step, length, worker.activity().processed)
     }
 
     fn record_wait(&mut self) -> Duration {

@@ -1,0 +1,42 @@
+# Where the main job's time goes
+
+The summary's line "Workers' time" adds up all workers over the whole run. It can't say whether a round is long because everyone is busy or because one worker is late.
+So with `WARPSIM_TIMELINE` set, each worker now logs its steps, and this prints the tables below:
+
+```sh
+scripts/where-time-goes target/release/warpsim scenarios/corvane.toml
+```
+
+The main job is quickest on one machine, so the "machines" here are its 32 workers. They meet at the end of each round. For each round the script finds when half of them had done their last work, when 29 had, and when all had.
+It adds those times up over the rounds of a phase. The time from 90% to all is the long tail.
+
+## The limit
+
+| | core-seconds | on 32 cores | how it was counted |
+| --- | --- | --- | --- |
+| instructions | 28 | 0.9 s | A bare program for this one model has about 3,150 instructions for each of 113 million packets. A core can run 12.6 simple ones in a nanosecond. |
+| memory | 7 to 37 | 0.2 to 1.2 s | A packet moves about 22 cache lines, at 3 ns for a streamed one and 15 for a random one. |
+| that bare program | 66 | **2.1 s** | Measured on six cores, and divided as if 32 lost nothing. It has no faults, requests, checkpoint or tables. |
+
+We take 2.1 s as the limit, since no program that we know of gets nearer the first row. On 32 threads beside other work, the bare program itself took 79 to 82 core-seconds.
+
+## Before the work on speed for 0.3.0
+
+At full size, on a 32-core AMD EPYC (Zen 5) virtual machine. Builds ran beside it at a far lower priority, and its folder was in memory. Three runs took 5.67, **6.14** and 6.61 s, and this is the middle one: **2.9 times the limit**.
+Three more, with the folder on a busy disk, took 6.99, 7.01 and 7.80 s. On a machine that runs nothing else, it takes 6.8 s.
+
+| phase | rounds | half done, s | 90% | all | to the next round | a round, ms: median; slowest 1% | workers' time up to the 90% | why the last was last, by the tail's time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| launch | | | | | 0.10 | | one process reads the scenario and builds the model | |
+| building LPs | 1 | 0.20 | 0.20 | 0.21 | 0.21 | | computing 94%, waiting for others 6% | no tail |
+| dense rounds | 423 | 4.44 | 4.66 | 5.02 | 5.08 | 11.3; 37.8 | computing 78%, mail 16%, waiting for others 5%, waking 1% | slow events 62%, slow mail 32%, a usual step begun late 6% |
+| thin rounds | 525 | 0.21 | 0.22 | 0.27 | 0.37 | 0.06; 6.3 | computing 84%, waiting for others 8%, mail 7% | slow events 79%, begun late 13%, slow mail 8% |
+| saving, and finishing LPs | 2 | 0.13 | 0.14 | 0.15 | 0.15 | 73; 113 | saving 90%, waiting for others 9% | slow saving |
+| publishing | | | | | 0.25 | | one process merges ledgers and writes tables. With the busy disk it was 0.35 to 0.38 | |
+
+Nothing is sent over a network, and no worker waits for the disk: the host's process writes the checkpoint behind the run.
+
+- **Workers are busy, so each needs less to do.** Events and mail in dense rounds are 4.4 s of the 6.1.
+- **The tail is 0.4 to 0.7 s, and is no imbalance.** The last worker never had twice the usual events. A step of its own took over twice as long as the round's median, such as 12.8 ms for 0.7, with the same events.
+  That looks like a core that was taken away. Stealing can't help, since the step has begun.
+- **0.7 s lies outside the rounds of events:** launch, building, saving and publishing. That is a third of the limit.
