@@ -237,7 +237,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             messages.last_delivery.record(message.delivered);
             messages.since_first.record(Time::MAX - message.created);
             let latency = message.delivered - message.created;
-            if recording.window.contains(message.created) {
+            if recording.window.measures(message.created, message.delivered) {
                 messages.latency.record(latency.0);
                 messages.measured_bytes += message.size.0;
             }
@@ -257,12 +257,12 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             records::record_message(&message, Time::MAX, network, output);
         }
         Observation::Answered { entry, asked, answered } => {
-            if recording.window.contains(asked) {
+            if recording.window.measures(asked, answered) {
                 totals.entries.at(entry).response_time.record((answered - asked).0);
             }
         }
         Observation::Waited { entry, distribution, since, until } => {
-            if recording.window.contains(since) {
+            if recording.window.measures(since, until) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
             if network.traffic[entry.index()].requests().is_some() {

@@ -199,3 +199,15 @@ fn the_endpoints_latencies_are_those_of_the_window_too() {
     let slowest = outcome.rows("endpoints", ["max_message_latency_ps"]).last().unwrap()[0];
     assert!(slowest == outcome.count("message_latency_ps/max") && slowest < 1_000_000_000, "{slowest}");
 }
+
+#[test]
+fn a_window_that_opens_at_a_fault_has_the_messages_that_were_under_way() {
+    let outcome = with_an_outage(100).with("output.records = ['messages']").run();
+    let [from, to] = window(&outcome);
+    let rows = outcome.rows("messages", ["created_ps", "delivered_ps"]);
+    let measured =
+        Vec::from_iter(rows.iter().filter(|[created, delivered]| from <= *delivered && *created < to));
+    assert!(from == 100_000_000 && measured.iter().any(|[created, _]| *created < from));
+    let sum: u64 = measured.iter().map(|[created, delivered]| delivered - created).sum();
+    assert_near(outcome.real("message_latency_ps/mean"), sum as f64 / measured.len() as f64, 1e-6);
+}

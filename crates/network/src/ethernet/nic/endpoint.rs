@@ -217,7 +217,7 @@ impl<L: LinkLayer> Endpoint<L> {
                     hops: frame.hops(),
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
-                    measured: span.is_measured,
+                    measured: span.is_measured && network.recording.window.from() <= now,
                 };
                 counter.count_delivered(delivery, network, cx);
             }

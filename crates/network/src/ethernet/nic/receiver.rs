@@ -61,7 +61,7 @@ impl Receiver {
                 start: connection.expect(part.packets),
                 packets: part.packets,
                 connection: handle,
-                is_measured: network.recording.window.contains(manifest.created),
+                is_measured: network.recording.window.admits(manifest.created),
             };
             let notes =
                 Progress { manifest, nth, parts: count, delivered: Time::MAX, is_acknowledged: false };
