@@ -100,6 +100,7 @@ impl Page {
             "number" => "a number".to_owned(),
             "boolean" => "`true` or `false`".to_owned(),
             "string" => "text".to_owned(),
+            "object" => "a table".to_owned(),
             _ => "any".to_owned(),
         }
     }
@@ -140,7 +141,8 @@ fn choices(name: &str, key: &Value) -> Option<String> {
     let row = |option: &Value| {
         Some(format!("\n| `{}` | {} |", option["const"].as_str()?, option["description"].as_str()?))
     };
-    let rows: String = key["oneOf"].as_array()?.iter().map(row).collect::<Option<_>>()?;
+    let words = key["oneOf"].as_array().or(key["anyOf"][0]["oneOf"].as_array())?;
+    let rows: String = words.iter().map(row).collect::<Option<_>>()?;
     Some(format!("| `{name}` | meaning |\n| --- | --- |{rows}"))
 }
 

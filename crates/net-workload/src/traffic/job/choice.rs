@@ -1,5 +1,9 @@
 //! Fitting a scenario's `algorithm` to an operation and to the groups that take part.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize};
 use warpsim_model::{Bytes, Invalid};
 
@@ -14,6 +18,17 @@ use crate::traffic::blueprint::Blueprint;
 pub struct Named {
     all: Option<Algorithm>,
     each: [Option<Algorithm>; Operation::ALL.len()],
+}
+
+impl JsonSchema for Named {
+    fn schema_name() -> Cow<'static, str> {
+        "Algorithms".into()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        let table = generator.subschema_for::<BTreeMap<Operation, Algorithm>>();
+        json_schema!({ "anyOf": [generator.subschema_for::<Algorithm>(), table] })
+    }
 }
 
 impl<'de> Deserialize<'de> for Named {

@@ -31,7 +31,7 @@ pub struct VectorKeys {
     size: Option<Size>,
     /// The order of the exchanges. Default: the choice of `host.library`.
     #[serde(default)]
-    #[schemars(with = "Option<Algorithm>")]
+    #[schemars(with = "Option<Named>")]
     algorithm: Named,
 }
 

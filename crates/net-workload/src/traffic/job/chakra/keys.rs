@@ -6,7 +6,6 @@ use warpsim_model::{Bandwidth, Bytes, Invalid};
 
 use crate::scenario::keys::Keys;
 use crate::traffic::job::choice::Named;
-use crate::traffic::job::collective::Algorithm;
 
 #[derive(Deserialize, JsonSchema)]
 pub struct ChakraKeys {
@@ -15,7 +14,7 @@ pub struct ChakraKeys {
     /// The algorithm of each collective that has it and whose group suits it, or a table of one for each operation.
     /// Default: the library's choice.
     #[serde(default)]
-    #[schemars(with = "Option<Algorithm>")]
+    #[schemars(with = "Option<Named>")]
     pub algorithm: Named,
     /// The grid of ranks that a Chakra trace's `involved_dim` refers to, like ASTRA-sim's `npus_count`. The first varies
     /// fastest. Default: none.
