@@ -31,6 +31,7 @@ Some things that the entries take for granted:
 
 ## Speed on one machine
 
+- [Where the main job's time goes](where-time-goes.md): each phase and its tail, beside the least time that the hardware could need.
 - [The first version that does the whole job](first-version.md): the figures that we started from.
 - [Narrow events](narrow-events.md): packets in 40 bytes and credits in 12, and why that alone was slower.
 - [The first work on speed](speed.md): caches, bytes and waiting, none of which helped the main job.
@@ -165,6 +166,7 @@ Some things that the entries take for granted:
 - [The model's version 31](version-31.md): the same for 0.2.2.
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
+- [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.

@@ -4,7 +4,7 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::scenario::server_keys::{HostCosts, Library, LibraryChoice, Machine, ScaleUpKeys, ServerKeys};
 
-/// From a machine's data sheet. Sizes are in GB, rates in GB/s, and the peak is that of dense 16-bit products.
+/// From a machine's data sheet. Memory is in what those call GB, which is GiB. Rates are in GB/s, and the peak is that of dense 16-bit products.
 struct Sheet {
     gpus: u64,
     port: u64,
@@ -91,7 +91,7 @@ impl Machine {
             attention_flops: given
                 .attention_flops
                 .or(Some((flops * generation.attention / generation.products).max(1.0))),
-            memory: given.memory.or(Some(Bytes(memory * 1_000_000_000))),
+            memory: given.memory.or(Some(Bytes(memory << 30))),
             memory_bandwidth: given
                 .memory_bandwidth
                 .or(flops.is_finite().then(|| gigabytes_a_second(memory_rate))),

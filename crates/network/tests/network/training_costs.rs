@@ -107,3 +107,18 @@ fn a_few_layers_of_a_preset_have_their_share_of_its_output_layer() {
     });
     assert_near(all, 80.0 * one, 1e-6);
 }
+
+#[test]
+fn what_a_layer_keeps_follows_from_its_shape() {
+    let kept = |keys: &str| {
+        let memory = |more| {
+            training(&format!("layers = 1, batch = 1, {keys}{more}")).run().count("traffic/0/memory_bytes")
+        };
+        (memory("") - memory(", recompute = 'full'") + 2 * INPUT) / (2 * 128)
+    };
+    assert_eq!(kept("feed_forward = 600, gated = true, heads = 8, kv_heads = 1"), 7 * 256 + 64 + 2 * 600);
+    assert_eq!(
+        kept("feed_forward = 100, experts = 8, experts_per_token = 3, shared_experts = 1"),
+        9 * 256 + 2 * 400
+    );
+}

@@ -145,3 +145,20 @@ fn computing_belongs_to_each_iteration_of_a_collective() {
         assert_near(run.real("traffic/0/exposed_communication_ps"), alone, 1e-3);
     }
 }
+
+#[test]
+fn a_straggler_or_a_busy_expert_moves_no_exposed_time_to_another_kind() {
+    // The weights that ranks have in common are so few that their gradients take next to no time.
+    let experts = "experts = 16, attention_weights = 1024, feed_forward = 256";
+    let stragglers = "stragglers = { count = 2, slowdown = 2.0 }";
+    for (kind, least, keys) in [
+        ("expert", 0.93, format!("{experts}, expert_skew = 2, parallel.expert = 16")),
+        ("expert", 0.93, format!("{experts}, expert_skew = 2, parallel.expert = 16, {stragglers}")),
+        ("data", 0.5, format!("sharding = 'full', parallel = {{ data = 4, pipeline = 4 }}, {stragglers}")),
+    ] {
+        let study = training(&format!("layers = 4, batch = 32, {keys}"));
+        let run = study.with("links.bandwidth = '40Gbps'\ntransport.mtu = '8KiB'").run();
+        let by_kind = &run.json["traffic"][0]["exposed_by_kind_ps"];
+        assert!(exposed(&run, kind) > least * split(&run)[2], "{keys}: {by_kind}");
+    }
+}

@@ -30,11 +30,17 @@ const FORWARD_TAGS: u32 = 4 * TAGS;
 const BACKWARD_TAGS: u32 = 6 * TAGS;
 
 /// How long a rank takes to compute.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Pace {
     /// The tokens that its experts serve, over the mean.
     pub load: f64,
     pub slowdown: f64,
+}
+
+impl Pace {
+    pub fn time(self, Work { own, routed }: Work) -> f64 {
+        (own + routed * self.load) * self.slowdown
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -362,8 +368,8 @@ impl Training {
     }
 }
 
-fn compute(id: u32, Work { own, routed }: Work, pace: Pace, progress: &mut Progress) -> (u32, Task) {
-    let time = Time(((own + routed * pace.load) * pace.slowdown).round() as u64);
+fn compute(id: u32, work: Work, pace: Pace, progress: &mut Progress) -> (u32, Task) {
+    let time = Time(pace.time(work).round() as u64);
     progress.current.computing = Some(id);
     progress.clock.begin_computing(time);
     (id, Task::Compute(time))

@@ -6,6 +6,7 @@ use warpsim_model::{Bytes, Invalid, Warning};
 
 use super::computing::{Computing, Work};
 use super::dispatch::Dispatch;
+use super::executor::Pace;
 use super::layer::{Communication, Layer, Parts};
 use super::placement;
 use super::plan::{Stragglers, Training};
@@ -150,7 +151,9 @@ pub fn job(
         loads,
         order,
         stragglers,
+        pacers: Default::default(),
     };
+    training.pacers = training.find_pacers();
     training.warnings.extend(out_of_memory(&training, entry));
     let by_servers = (plain.is_none() && training.grid.degree(Expert) > 1)
         .then_some((Operation::Alltoall, Algorithm::Hierarchical));
@@ -288,8 +291,8 @@ fn estimate(training: &Training, entry: &Blueprint) -> Result<Estimate, Invalid>
     let (mut estimate, m) = (Estimate::default(), f64::from(pipeline.micro_batches));
     let pipelines = f64::from(training.iterations) * f64::from(grid.ranks / pipeline.stages);
     let layers = pipelines * f64::from(pipeline.layers);
-    let busiest = training.loads.iter().copied().fold(1.0, f64::max);
-    let time = |Work { own, routed }| (own + routed * busiest) * stragglers.slowdown;
+    let time =
+        |work| Pace { load: training.pacers.busiest_load.max(1.0), slowdown: stragglers.slowdown }.time(work);
     let mut communicate = |times: f64, it: &Communication| {
         estimate.collective(times / f64::from(it.collective.ranks), &it.collective, entry)
     };

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  keys ─▶ recipe ─┬─▶ computing, dispatch ─▶ layer ─┬─▶ plan ─▶ executor ─▶ tasks
-//!                  └─▶ schedule ────────────▶ stage ─┘              └─▶ clock ─▶ bubble
+//!                  └─▶ schedule ────────────▶ stage ─┘              └─▶ clock, pacers, ideal ─▶ bubble
 //! ```
 
 mod bubble;
@@ -10,8 +10,10 @@ mod clock;
 mod computing;
 mod dispatch;
 mod executor;
+mod ideal;
 pub mod keys;
 mod layer;
+mod pacers;
 mod placement;
 mod plan;
 mod recipe;
@@ -21,9 +23,8 @@ mod stage;
 use serde_json::json;
 use warpsim_model::{Bytes, Random, Summary, Time, Warning};
 
-use self::executor::{Pace, Progress};
+use self::executor::Progress;
 use self::plan::Training;
-use self::recipe::Sharding;
 use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
 use super::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
@@ -33,7 +34,7 @@ use crate::traffic::tally::{Tally, Totals};
 pub const ABOUT: &str =
     "A transformer is trained with tensor, context, pipeline, data and expert parallelism.";
 
-/// From this number on, the tally has a sum for each [`Kind`]: the nanoseconds that ranks have lost to it.
+/// From this number on, the tally has a sum for each [`Kind`]: the picoseconds that each stage's pacers have lost to it.
 const LOST: u8 = 240;
 
 impl Program for Training {
@@ -52,13 +53,7 @@ impl Program for Training {
     }
 
     fn next(&self, rank: u32, progress: &mut Progress) -> Option<(u32, Task)> {
-        self.next_task(progress, &|| {
-            let is_straggler = u64::from(self.order.place_of(rank)) < self.stragglers.count;
-            Pace {
-                load: self.loads[self.grid.place(Expert, rank) as usize],
-                slowdown: if is_straggler { self.stragglers.slowdown } else { 1.0 },
-            }
-        })
+        self.next_task(progress, &|| self.pace(rank))
     }
 
     fn finish(&self, _: u32, progress: &mut Progress, task: u32) {
@@ -115,24 +110,17 @@ impl Program for Training {
         Some((rank, self.member(group, (place + 1) % self.grid.group_size(axis))))
     }
 
-    /// Only the first stage's waits for weights and gradients count: it begins and ends an iteration, and the others wait in
-    /// its shadow. But if those move once, they slow the first and the last micro-batch at every stage in turn.
     fn close(&self, progress: &Progress, tally: &mut Tally) {
-        let mut lost = progress.clock.lost;
-        if self.grid.place(Pipeline, progress.rank) > 0 {
-            lost[Data as usize] =
-                if self.sharding == Sharding::Full { Time::ZERO } else { progress.clock.slowed_by_data };
-        }
-        for (kind, lost) in (0..).zip(lost) {
-            *tally.sums.at(LOST + kind) += lost.0.div_ceil(1000);
+        let say = self.say(progress.rank);
+        for (kind, lost) in (0..).zip(self.lost(progress)) {
+            *tally.sums.at(LOST + kind) += (lost.0 as f64 * say).round() as u64;
         }
     }
 
     fn divide(&self, split: &mut Split, totals: &Totals) {
         self.divide_idle_time(split, |kind: Kind| {
-            let ranks = self.grid.ranks / if kind == Data { self.pipeline.stages } else { 1 };
             let lost = totals.sums.get(&(LOST + kind as u8)).copied().unwrap_or(0);
-            1e3 * lost as f64 / f64::from(ranks) / f64::from(self.iterations.max(1))
+            lost as f64 / f64::from(self.iterations.max(1))
         });
     }
 

@@ -1,5 +1,7 @@
 //! All that is fixed about a training job before it runs.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Warning};
@@ -21,6 +23,20 @@ pub struct Stragglers {
     pub(super) slowdown: f64,
 }
 
+/// The stages of a replica that have stragglers, each with the one whose experts are busiest.
+pub type SlowStages = BTreeMap<u32, u32>;
+
+/// The ranks that set a job's pace. In each stage of the slowest replica, they are its straggler or the ranks with the
+/// busiest experts, whichever compute longer.
+#[derive(Default)]
+pub struct Pacers {
+    /// The replicas that have stragglers, the slowest first. Without any, all replicas are as slow.
+    pub slow_replicas: Vec<(u32, SlowStages)>,
+    pub busiest_load: f64,
+    /// How many there are in a stage with no straggler.
+    pub peers: f64,
+}
+
 pub struct Training {
     pub(super) grid: Grid,
     pub(super) pipeline: schedule::Pipeline,
@@ -39,6 +55,7 @@ pub struct Training {
     /// The stragglers are the first so many in this order.
     pub(super) order: Shuffle,
     pub(super) stragglers: Stragglers,
+    pub(super) pacers: Pacers,
     /// Of all ranks in an iteration.
     pub(super) tokens: f64,
     pub(super) operations: f64,

@@ -11,9 +11,8 @@ use crate::traffic::job::transformer::grid::Kind::Tensor;
 
 /// Adam keeps a 32-bit copy of each weight, and two moments.
 const OPTIMISER_BYTES: f64 = 12.0;
-/// What a layer keeps for its way back, in elements for each of its input, and in bytes for each score of unfused attention.
-/// Both are from Korthikanti and others, *Reducing Activation Recomputation in Large Transformer Models*.
-const KEPT_ELEMENTS: f64 = 17.0;
+/// What a layer keeps for each score of unfused attention, by Korthikanti and others, *Reducing Activation Recomputation in
+/// Large Transformer Models*.
 const SCORE_BYTES: f64 = 5.0;
 
 pub struct Stage {
@@ -91,7 +90,7 @@ impl Stage {
         let has_scores = recipe.attention == Attention::Unfused && recipe.recompute == Recompute::None;
         let kept = match recipe.recompute {
             Recompute::Full => input * model.element.0 as f64,
-            _ => KEPT_ELEMENTS * input * recipe.input_element.0 as f64,
+            _ => model.kept_elements() * recipe.tokens / t * recipe.input_element.0 as f64,
         };
         let scores =
             if has_scores { SCORE_BYTES * recipe.tokens * recipe.sequence * model.heads / t } else { 0.0 };

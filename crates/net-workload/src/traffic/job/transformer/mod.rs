@@ -11,7 +11,6 @@ use warpsim_model::{Bytes, Invalid};
 use self::grid::{Grid, Kind, Parallel};
 use self::presets::Preset;
 use super::choice::Named;
-use super::collective::Algorithm;
 use crate::scenario::keys::Keys;
 
 #[derive(Default, Deserialize, JsonSchema)]
@@ -54,7 +53,7 @@ pub struct ModelKeys {
     /// The algorithm of each collective that has it and whose group suits it, or a table of one for each operation.
     /// Default: the library's choice.
     #[serde(default)]
-    #[schemars(with = "Option<Algorithm>")]
+    #[schemars(with = "Option<Named>")]
     pub algorithm: Named,
 }
 
@@ -143,6 +142,17 @@ impl Transformer {
     /// Those of them that the pairs take.
     pub fn attending(&self, pairs: f64) -> f64 {
         4.0 * pairs * self.attention_width
+    }
+
+    /// The elements that a layer keeps of each token, for its way back. For a plain model they are the 17 × `hidden` of
+    /// Korthikanti and others.
+    pub fn kept_elements(&self) -> f64 {
+        // The input and the output of two norms, and two masks of half the size.
+        let around = 5.0 * self.hidden;
+        // Queries and their results, keys and values.
+        let attention = 2.0 * self.attention_width + self.kv_width;
+        // What goes into the activation and what comes out. A gated one has two inputs, whose product is computed again.
+        around + attention + 2.0 * (self.dense_width + self.experts_per_token * self.expert_width)
     }
 
     /// A rank's weights in one layer: those that all tokens use, and those of its experts.
