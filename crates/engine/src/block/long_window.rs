@@ -18,6 +18,9 @@ use crate::{Ledger, Malformed};
 const BYTES_PER_EVENT: usize = 192;
 pub(crate) const EVENTS_PER_LP: usize = 2;
 const EVENTS_PER_BLOCK: usize = 16;
+/// A window's rows may take one part in so many of a block's quota. Their lists grow by doubling, and they are copied twice
+/// on their way out.
+const ROWS_SHARE: u64 = 32;
 
 impl<M: Model> Block<M> {
     /// Whether a long window has touched it, and it has yet to hear the verdict.
@@ -137,6 +140,10 @@ impl<M: Model> Turn<'_, M> {
             if self.block.bug.is_some() || !self.block.suspended.is_empty() {
                 window.end_by(self.block.first_trigger().time());
                 own.has_stopped = true;
+            } else if self.row_bytes() > self.block.quota.memory / ROWS_SHARE {
+                self.worker.activity.memory_stalls += 1;
+                window.end_by(reached.time());
+                own.has_stopped = true;
             } else if own.processed >= own.next_weighing {
                 own.next_weighing = own.processed + self.setup.tuning.speculation as u64;
                 own.has_stopped = own.processed >= self.setup.tuning.round_work || self.is_over_quota(own);
@@ -154,13 +161,17 @@ impl<M: Model> Turn<'_, M> {
         self.output.report.window.note_crossing(reached, due);
     }
 
+    /// Those of the rows that the block has recorded in the window.
+    fn row_bytes(&self) -> u64 {
+        (self.worker.ledger.output.rows().cell_count() * size_of::<Cell>()) as u64
+    }
+
     fn is_over_quota(&mut self, own: &Tentative<M>) -> bool {
         let Saved::Copy { states, pending, .. } = &own.saved else { return true };
         let mailed = self.output.mail.len();
         let events = (pending.len() + self.block.calendar.len() + mailed) * size_of::<Envelope<M::Event>>();
         self.worker.ledger.output.spill();
-        let rows = self.worker.ledger.output.rows().cell_count() * size_of::<Cell>();
-        let is_over = (states.len() + events + rows) as u64 > self.block.quota.memory;
+        let is_over = (states.len() + events) as u64 + self.row_bytes() > self.block.quota.memory;
         self.worker.activity.memory_stalls += u64::from(is_over);
         is_over
     }

@@ -12,13 +12,12 @@ fn a_workers_memory_does_not_grow_with_the_rows_that_it_records() {
     let program = Program::phold(r#"lps=10000 lookahead="500ns" mean="500ns" end="600us""#);
     let recording = r#"--set output.records=["events"]"#;
     let sequential = program.run(&format!("--sequential {recording}"));
-    // By its timing, `auto` may choose long windows, whose rows are not yet final. Those come under the default of `--memory`.
-    for (optimism, most_mib) in [("none", 16), ("unbounded", 16), ("auto", 64)] {
+    for optimism in ["none", "unbounded", "auto"] {
         let flags = format!("--workers 2 --checkpoint-every 1h --optimism {optimism}");
         let (without, with) = (program.run(&flags), program.run(&format!("{flags} {recording}")));
         let growth =
             with.count("peak_worker_rss_bytes").saturating_sub(without.count("peak_worker_rss_bytes"));
-        assert!(growth < most_mib << 20, "recording took {growth} bytes more under {optimism}");
+        assert!(growth < 16 << 20, "recording took {growth} bytes more under {optimism}");
         assert_eq!(with.result(), sequential.result());
         assert!(
             with.file("tables/events.parquet").unwrap() == sequential.file("tables/events.parquet").unwrap()
