@@ -50,6 +50,7 @@ Some things that the entries take for granted:
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
+- [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
 - [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
@@ -576,4 +577,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Of two GraphML defaults, the first won](bugs/graphml-defaults-that-disagree.md)
 - [The labels of a filtered frame became endpoints](bugs/labels-of-a-filtered-frame-became-endpoints.md)
 - [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
+- [The rows of long windows overran the memory limit](bugs/rows-of-long-windows-overran-the-memory-limit.md)
 - [A unit was dropped if its comment was worded otherwise](bugs/units-in-other-words-were-dropped.md)

@@ -15,7 +15,6 @@ mod block;
 pub mod check;
 pub mod current_event;
 mod diagnostic;
-mod event_queue;
 mod execution;
 mod fetch;
 pub mod gvt;

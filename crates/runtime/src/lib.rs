@@ -8,6 +8,7 @@ mod compiled;
 mod failures;
 mod finisher;
 mod helper;
+mod huge_pages;
 mod job;
 mod metrics;
 mod pool;

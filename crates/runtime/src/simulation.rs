@@ -16,6 +16,7 @@ use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, cou
 use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
 use warpsim_model::{Divergence, LpId, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
+use crate::huge_pages::HugePages;
 use crate::shared::{AddressSpace, SharedHeap};
 use crate::{Template, Witness, WitnessProcess};
 
@@ -194,7 +195,7 @@ impl<M: Model> Simulation for M {
 
     fn replay<'a>(&'a self, check: Option<(&'a dyn Simulation, WitnessProcess)>) -> Box<dyn Replay + 'a> {
         let Some((twin, mut witness)) = check else {
-            return Box::new(Reference { model: self, run: Sequential::new(self), checker: None });
+            return Box::new(Reference::new(self, Sequential::new(self)));
         };
         let twin = (twin as &dyn Any).downcast_ref().expect("a twin is of the same model");
         // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
@@ -204,11 +205,11 @@ impl<M: Model> Simulation for M {
             .watch_memory(SharedHeap::private_frees)
             .with_witness(Box::new(move |calls| witness.repeat(calls)));
         let run = heap.within(0, || Sequential::new(self));
-        Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
+        Box::new(Reference { checker: Some((checker, heap)), ..Reference::new(self, run) })
     }
 
     fn resume(&self, checkpoint: &Checkpoint) -> Result<Box<dyn Replay + '_>, Damaged> {
-        Ok(Box::new(Reference { model: self, run: Sequential::resume(self, checkpoint)?, checker: None }))
+        Ok(Box::new(Reference::new(self, Sequential::resume(self, checkpoint)?)))
     }
 
     fn converter<'a>(
@@ -283,13 +284,23 @@ struct Reference<'m, M: Model> {
     model: &'m M,
     run: Sequential<'m, M>,
     checker: Option<(Checker<'m, M>, &'static SharedHeap)>,
+    huge_pages: HugePages,
+}
+
+impl<'m, M: Model> Reference<'m, M> {
+    fn new(model: &'m M, run: Sequential<'m, M>) -> Self {
+        Self { model, huge_pages: HugePages::new(run.totals().events()), run, checker: None }
+    }
 }
 
 impl<M: Model> Replay for Reference<'_, M> {
     fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Failure> {
         catch_hook_panics(|| match &mut self.checker {
             Some((checker, heap)) => heap.within(0, || checker.run(&mut self.run, until, budget)),
-            None => self.run.run(until, budget).map_err(Failure::Impossible),
+            None => {
+                self.huge_pages.note(self.run.totals().events());
+                self.run.run(until, budget).map_err(Failure::Impossible)
+            }
         })
         .map_err(Failure::Hook)?
     }

@@ -110,7 +110,7 @@ impl AnyDevice for Device {
     #[inline(always)]
     fn anticipate(&self, event: &Event, network: &Network) {
         match self {
-            Self::Router(router) => router.anticipate(event),
+            Self::Router(router) => router.anticipate(event, network),
             Self::Endpoint(endpoint) => endpoint.anticipate(event, network),
             Self::MultiQueue(_) | Self::Connected(_) => {}
         }

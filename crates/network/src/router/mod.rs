@@ -378,13 +378,26 @@ impl Router {
         prefetch_at(self.ports.all.as_ptr().wrapping_add(port.index()));
     }
 
-    /// Prefetches what an event will probably use. The [express] hop does so for packets.
+    /// Prefetches what an event will probably use.
     #[inline(always)]
-    pub fn anticipate(&self, event: &Event) {
+    pub fn anticipate(&self, event: &Event, network: &Network) {
         match *event {
+            Event::Arrival(ref packet) => {
+                self.fetch_port(packet.input);
+                // Another topology may be a user's, whose panics are for the handler to meet.
+                if network.topology.compass().is_some()
+                    && self.is_express
+                    && let Some(exit) = self.only_exit(packet.input, packet, network)
+                {
+                    self.fetch_port(exit.output);
+                    prefetch_at(self.ports.counters.as_ptr().wrapping_add(exit.output.index()));
+                }
+            }
             Event::Signal(Signal::Credit { port, channel, .. }) => {
                 self.fetch_port(port);
-                if let Queues::Voq(queues) = &self.queues {
+                if let Queues::Voq(queues) = &self.queues
+                    && !queues.is_empty()
+                {
                     queues.anticipate_credit(port, channel, &self.ports);
                 }
             }

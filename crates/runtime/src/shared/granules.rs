@@ -10,13 +10,13 @@ use rustix::process::{Resource, getrlimit};
 use crate::metrics::procfs::field;
 
 /// The size of a piece, which is that of a huge page.
-pub(super) const GRANULE: usize = 2 << 20;
+pub(crate) const GRANULE: usize = 2 << 20;
 /// Within a granule, a [zone](super::arena) owns whole stretches of this size.
 pub(super) const STRETCH: usize = 128 << 10;
 /// The address space that is left for a worker's stack, where there is a limit on it.
 const SPARE_ADDRESS_SPACE: usize = 32 << 20;
 /// `MADV_COLLAPSE` asks Linux 6.1 and later for a huge page at once.
-const COLLAPSE: libc::c_int = 25;
+pub(crate) const COLLAPSE: libc::c_int = 25;
 
 /// How much of the free address space the heap takes, where there is a limit on that.
 #[derive(Clone, Copy)]

@@ -153,7 +153,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
                         heap.malloc(layout.size(), wanted)
                     })
                 }
-                None => UndoableOrSystem.alloc(layout),
+                None => UndoableOrSystem.alloc(layout.align_to(alignment_for(layout)).unwrap_or(layout)),
             }
         }
     }

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 pub(crate) use checkpoint_request::CheckpointRequest;
 pub(crate) use futex::{Futex, Sleep};
-pub(crate) use granules::{AddressSpace, shared_slice};
+pub(crate) use granules::{AddressSpace, COLLAPSE, GRANULE, shared_slice};
 pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
 pub(crate) use ring::Ring;

@@ -1,13 +1,19 @@
 //! The reference: one queue, no speculation. What this engine does is what a scenario means.
+//!
+//! Events happen in the order of their keys, each by the model's handler. Where they are crowded, those that can't affect
+//! each other are run [LP by LP](by_lp), which gives every LP the same history.
+
+mod by_lp;
+mod queue;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use warpsim_model::kernel::{Call, Effects, Envelope, Rows};
 use warpsim_model::{Event, Impossible, LpId, Model, Output, Time};
 
+use self::queue::EventQueue;
 use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
 use crate::count_lps;
-use crate::event_queue::EventQueue;
 use crate::execution::Process;
 use crate::fetch::fetch_ahead;
 use crate::ledger::Counting;
@@ -18,6 +24,8 @@ use crate::{Diagnostic, Ledger, Totals, wire};
 
 /// About as many as a block of the parallel engine has, which unpacks every shard that it overlaps.
 const LPS_IN_A_SHARD: usize = 256;
+/// Events are crowded while there are so many within the least delay.
+const CROWD: u64 = 512;
 
 /// A sequential run.
 pub struct Sequential<'m, M: Model> {
@@ -28,6 +36,11 @@ pub struct Sequential<'m, M: Model> {
     lookaheads: Lookaheads,
     queue: EventQueue<M::Event>,
     real_events_pending: u64,
+    /// The latest time for which a real event has been sent. The run does not end before it.
+    last_real_event: Time,
+    /// The time of the last pause, and whether the events before it were crowded.
+    paused_at: Time,
+    is_crowded: bool,
     effects: Effects<M>,
     ledger: Ledger<M::Statistics>,
 }
@@ -39,7 +52,7 @@ pub enum Pause {
     Ended,
     /// Every event before the given time has happened.
     Reached,
-    /// The given number of events have happened, and the next is at this time.
+    /// The given number of events have happened. None was after this time, and none of the rest is before it.
     BudgetSpent(Time),
 }
 
@@ -57,7 +70,7 @@ impl<'m, M: Model> Sequential<'m, M> {
         let start = |id| {
             let call = &mut Call { model, effects: &mut run.effects, output: &mut run.ledger.output };
             run.lps.push(Process::start(LpId(id), &run.lookaheads, call)?);
-            run.apply_effects();
+            run.apply_effects(enqueue);
             Ok(())
         };
         run.failed_start = (0..count_lps(&model.layout())).try_for_each(start).err();
@@ -76,7 +89,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             run.lps.extend(processes);
             run.ledger.merge(ledger);
             run.effects.sends = pending;
-            run.apply_effects();
+            run.apply_effects(enqueue);
         }
         let loaded = run.lps.len() as u32;
         if loaded == count_lps(&model.layout()) { Ok(run) } else { Err(Damaged(loaded)) }
@@ -119,17 +132,36 @@ impl<'m, M: Model> Sequential<'m, M> {
             lookaheads: Lookaheads::new(&layout, 0..lps),
             queue: EventQueue::new(),
             real_events_pending: 0,
+            last_real_event: Time::ZERO,
+            paused_at: Time::ZERO,
+            is_crowded: false,
             effects: Effects::new(lps),
             ledger: Ledger::default(),
         }
     }
 
-    /// Makes events happen in order: those before `until`, and `budget` of them at most.
+    /// Makes the events before `until` happen. It pauses after `budget` of them, or where they are crowded, after the
+    /// stretch in which that is spent.
     pub fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Box<Diagnostic>> {
-        self.run_with(until, budget, Process::handle)
+        let goal = self.totals().events().saturating_add(budget);
+        loop {
+            let (before, began) = (self.totals().events(), self.paused_at);
+            let pause = match self.end_of_stretch(began, until).filter(|_| self.is_crowded) {
+                Some(end) => self.run_by_lp(began, end).map(|()| Pause::BudgetSpent(end))?,
+                None => self.run_with(until, CROWD.min(goal - before), Process::handle)?,
+            };
+            let Pause::BudgetSpent(now) = pause else { return Ok(pause) };
+            self.paused_at = now;
+            self.is_crowded =
+                self.totals().events() - before >= CROWD && now - began <= self.model.least_delay();
+            if self.totals().events() >= goal {
+                return Ok(pause);
+            }
+        }
     }
 
-    /// As [`Self::run`], with another way to call the handler.
+    /// Makes events happen in the order of their keys, by this way to call the handler: those before `until`, and `budget`
+    /// of them at most.
     pub(crate) fn run_with(
         &mut self,
         until: Time,
@@ -137,6 +169,7 @@ impl<'m, M: Model> Sequential<'m, M> {
         mut handle: impl FnMut(&mut Process<M>, &Envelope<M::Event>, &mut Call<M>) -> Result<(), Impossible>,
     ) -> Result<Pause, Box<Diagnostic>> {
         self.failed_start.clone().map_or(Ok(()), Err)?;
+        self.is_crowded = false;
         while self.real_events_pending > 0 {
             let envelope = self.queue.pop().expect("a real event is pending");
             let now = envelope.key.time();
@@ -145,29 +178,41 @@ impl<'m, M: Model> Sequential<'m, M> {
                 return Ok(if now >= until { Pause::Reached } else { Pause::BudgetSpent(now) });
             }
             budget -= 1;
-            let Self { model, lps, lookaheads, effects, ledger, queue, .. } = self;
-            fetch_ahead(*model, |places| queue.ahead(places), lps, 0);
-            let (lp, call) = (
-                &mut lps[envelope.to.index()],
-                &mut Call { model: *model, effects, output: &mut ledger.output },
-            );
-            handle(lp, &envelope, call)
-                .and_then(|()| lookaheads.check(*model, &envelope, &effects.sends))
-                .map_err(|reason| Diagnostic::of_event(*model, &envelope, &lp.state, &reason))?;
-            self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
-            self.ledger.totals.count(&envelope);
-            self.apply_effects();
+            fetch_ahead(self.model, |places| self.queue.ahead(places), &self.lps, 0);
+            self.happen(&envelope, &mut handle)?;
+            self.apply_effects(enqueue);
         }
         Ok(Pause::Ended)
     }
 
+    /// Runs one event, and counts it. What it sends is left in the effects.
     #[inline(always)]
-    fn apply_effects(&mut self) {
-        for envelope in self.effects.sends.drain(..) {
-            self.real_events_pending += u64::from(!envelope.event.is_maintenance());
-            self.queue.push(envelope);
+    fn happen(
+        &mut self,
+        envelope: &Envelope<M::Event>,
+        handle: impl FnOnce(&mut Process<M>, &Envelope<M::Event>, &mut Call<M>) -> Result<(), Impossible>,
+    ) -> Result<(), Box<Diagnostic>> {
+        let Self { model, lps, lookaheads, effects, ledger, .. } = self;
+        let lp = &mut lps[envelope.to.index()];
+        handle(lp, envelope, &mut Call { model: *model, effects, output: &mut ledger.output })
+            .and_then(|()| lookaheads.check(*model, envelope, &effects.sends))
+            .map_err(|reason| Diagnostic::of_event(*model, envelope, &lp.state, &reason))?;
+        self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
+        self.ledger.totals.count(envelope);
+        Ok(())
+    }
+
+    /// Has `file` put away each event that was sent.
+    #[inline(always)]
+    fn apply_effects(&mut self, mut file: impl FnMut(&mut EventQueue<M::Event>, &Envelope<M::Event>)) {
+        for envelope in &self.effects.sends {
+            if !envelope.event.is_maintenance() {
+                self.real_events_pending += 1;
+                self.last_real_event = self.last_real_event.max(envelope.key.time());
+            }
+            file(&mut self.queue, envelope);
         }
-        self.effects.observations.clear();
+        self.effects.clear();
     }
 
     /// The LPs that have been started, and the lookaheads that they were started with.
@@ -208,4 +253,9 @@ impl<'m, M: Model> Sequential<'m, M> {
         self.ledger.finish(self.model, states, self.ledger.totals.end);
         self.ledger
     }
+}
+
+#[inline(always)]
+fn enqueue<E: Copy>(queue: &mut EventQueue<E>, envelope: &Envelope<E>) {
+    queue.push(*envelope);
 }

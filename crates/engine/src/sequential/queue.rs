@@ -7,14 +7,17 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Time, prefetch_at};
 
-const TICK_PS: u64 = 1024;
+pub(super) const TICK_PS: u64 = 1024;
 /// The ticks in one turn of the wheel.
 const SLOTS: usize = 4096;
-/// A list that has been emptied is used again, unless it has room for more events than this.
-const REUSED_CAPACITY: usize = 256;
+/// A slot's list is put aside when it has so many events, so that it is never copied to grow. No longer one is used again.
+const PAGE: usize = 128;
+/// The most empty lists that are kept.
+const SPARE: usize = 4 * SLOTS;
 
-pub(crate) struct EventQueue<E> {
+pub(super) struct EventQueue<E> {
     tick: u64,
     /// What had come for this tick when it began, the earliest last; and what has come since.
     sorted: Vec<Envelope<E>>,
@@ -23,6 +26,8 @@ pub(crate) struct EventQueue<E> {
     /// that has any.
     wheel: Box<[Vec<Envelope<E>>; SLOTS]>,
     occupied: [u64; SLOTS / 64],
+    /// By slot: the lists that it has filled before.
+    full: Box<[Vec<Vec<Envelope<E>>>; SLOTS]>,
     /// By tick: all other events.
     later: BTreeMap<u64, Vec<Envelope<E>>>,
     /// Empty lists. The last is used first, since it is still in the cache.
@@ -37,6 +42,7 @@ impl<E> EventQueue<E> {
             since: BTreeMap::new(),
             wheel: Box::new([const { Vec::new() }; SLOTS]),
             occupied: [0; SLOTS / 64],
+            full: Box::new([const { Vec::new() }; SLOTS]),
             later: BTreeMap::new(),
             spare: Vec::new(),
         }
@@ -49,11 +55,16 @@ impl<E> EventQueue<E> {
             return self.push_off_wheel(tick, envelope);
         }
         let slot = tick as usize % SLOTS;
-        if self.wheel[slot].is_empty() {
-            self.wheel[slot] = self.spare.pop().unwrap_or_default();
+        let list = &mut self.wheel[slot];
+        if list.is_empty() {
+            *list = self.spare.pop().unwrap_or_default();
             self.occupied[slot / 64] |= 1 << (slot % 64);
+        } else if list.len() == PAGE {
+            self.full[slot].push(std::mem::replace(list, self.spare.pop().unwrap_or_default()));
+            self.spare.last().inspect(|next| prefetch_at(next.as_ptr()));
         }
-        self.wheel[slot].push(envelope);
+        list.push(envelope);
+        prefetch_at(list.as_ptr_range().end.wrapping_add(2));
     }
 
     #[inline(never)]
@@ -87,20 +98,56 @@ impl<E> EventQueue<E> {
     /// Sorts the events of the next tick that has any.
     #[inline(never)]
     fn begin_next_tick(&mut self) {
-        let first_later = self.later.first_key_value().map(|(&tick, _)| tick);
-        let Some(tick) = self.next_on_wheel().into_iter().chain(first_later).min() else { return };
-        // No event on the wheel is earlier, so whatever is in this slot is of this tick, and not of another turn.
-        let slot = tick as usize % SLOTS;
-        let emptied = std::mem::replace(&mut self.sorted, std::mem::take(&mut self.wheel[slot]));
-        self.occupied[slot / 64] &= !(1 << (slot % 64));
-        if emptied.capacity() <= REUSED_CAPACITY && self.spare.len() < SLOTS {
-            self.spare.push(emptied);
-        }
-        if first_later == Some(tick) {
-            self.sorted.append(&mut self.later.remove(&tick).unwrap_or_default());
+        let Some(tick) = self.next_tick() else { return };
+        let (last, earlier) = self.take_tick(tick);
+        let emptied = std::mem::replace(&mut self.sorted, last);
+        self.recycle([emptied]);
+        for mut list in earlier {
+            self.sorted.append(&mut list);
+            self.recycle([list]);
         }
         self.sorted.sort_unstable_by_key(|envelope| Reverse(envelope.key));
+    }
+
+    /// Takes all events before `end`, in no particular order. That is where a later tick begins, and no event may come
+    /// for a time before it afterwards.
+    pub fn take_before(&mut self, end: Time) -> Vec<Vec<Envelope<E>>> {
+        let since = std::mem::take(&mut self.since).into_values().collect();
+        let mut lists = vec![std::mem::take(&mut self.sorted), since];
+        while let Some(tick) = self.next_tick().filter(|&tick| tick < end.0 / TICK_PS) {
+            let (last, earlier) = self.take_tick(tick);
+            lists.extend(earlier.into_iter().chain([last]));
+        }
+        lists
+    }
+
+    /// Takes back lists whose events are no longer needed.
+    pub fn recycle(&mut self, lists: impl IntoIterator<Item = Vec<Envelope<E>>>) {
+        for mut list in lists.into_iter().filter(|list| (1..=PAGE).contains(&list.capacity())) {
+            list.clear();
+            if self.spare.len() < SPARE {
+                self.spare.push(list);
+            }
+        }
+    }
+
+    /// Moves on to the next tick that has events, and returns their lists: one, and any others.
+    #[inline(always)]
+    fn take_tick(&mut self, tick: u64) -> (Vec<Envelope<E>>, Vec<Vec<Envelope<E>>>) {
+        // No event on the wheel is earlier, so whatever is in this slot is of this tick, and not of another turn.
+        let slot = tick as usize % SLOTS;
+        self.occupied[slot / 64] &= !(1 << (slot % 64));
         self.tick = tick;
+        let (mut one, mut others) =
+            (std::mem::take(&mut self.wheel[slot]), std::mem::take(&mut self.full[slot]));
+        if let Some(later) = self.later.first_entry().filter(|entry| *entry.key() == tick) {
+            others.extend(Some(std::mem::replace(&mut one, later.remove())).filter(|list| !list.is_empty()));
+        }
+        (one, others)
+    }
+
+    fn next_tick(&self) -> Option<u64> {
+        self.next_on_wheel().into_iter().chain(self.later.keys().next().copied()).min()
     }
 
     fn next_on_wheel(&self) -> Option<u64> {
@@ -122,8 +169,8 @@ impl<E> EventQueue<E> {
 
     /// All its events, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
-        let lists = self.wheel.iter().chain(self.later.values()).chain([&self.sorted]);
-        lists.flatten().chain(self.since.values())
+        let lists = self.wheel.iter().chain(self.full.iter().flatten()).chain(self.later.values());
+        lists.chain([&self.sorted]).flatten().chain(self.since.values())
     }
 }
 
@@ -131,7 +178,7 @@ impl<E> EventQueue<E> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use warpsim_model::{LpId, Random, Time};
+    use warpsim_model::{LpId, Random};
 
     use super::*;
 
