@@ -140,7 +140,7 @@ impl Router {
             seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
             ports,
             queues,
-            hello: HelloState::start(first_endpoint_port, network, cx),
+            hello: HelloState::start(network, cx),
             routing: network.routing.start(),
             aggregator: None,
         };
@@ -401,7 +401,6 @@ impl Router {
                     queues.anticipate_credit(port, channel, &self.ports);
                 }
             }
-            Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),
             _ => {}
         }
     }
