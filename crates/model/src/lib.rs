@@ -135,7 +135,6 @@ mod snapshot;
 mod statistics;
 mod table;
 mod tie_order;
-pub mod trial;
 mod units;
 mod wires;
 

@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::kernel::{Arrival, Contents, Envelope, Narrow};
+use warpsim_model::kernel::{Contents, Narrow};
 use warpsim_model::{Event, LpId, Time};
 
 use crate::panics::hook;
@@ -19,15 +19,24 @@ pub(super) struct Roll {
     pub envelopes: Vec<u32>,
 }
 
+/// An event's claim to be the first at its LP.
+#[derive(Clone, Copy)]
+struct Entry {
+    lp_and_likeness: u32,
+    claim: u32,
+}
+
 /// A worker's memory for lining events up.
 #[derive(Default)]
 pub(super) struct Lineup {
     pub leaders: Roll,
     pub followers: Roll,
     /// By LP: the highest claim to be its first event, plus one if two events have made it.
-    claims: Vec<u64>,
+    claims: Vec<u32>,
     /// All earlier quanta's claims are below this.
-    floor: u64,
+    floor: u32,
+    /// By place.
+    entries: Vec<Entry>,
     /// A row for the leaders of each likeness, and one for the followers.
     rows: Vec<u32>,
 }
@@ -42,35 +51,54 @@ impl Lineup {
         (base, time_scale): (Time, u64),
     ) {
         const TIME_BITS: u32 = 15;
-        let Self { leaders, followers, claims, floor, rows } = self;
+        let Self { leaders, followers, claims, floor, entries, rows } = self;
         claims.resize(claims.len().max(lps), 0);
+        if floor.leading_zeros() == 0 {
+            claims.fill(0);
+            *floor = 0;
+        }
         *floor += 2 << TIME_BITS;
         let (floor, claims) = (*floor, &mut claims[..]);
-        // The earlier it is, the higher.
-        let claim = |to: LpId, since: Time| {
-            (
-                to.0.wrapping_sub(first) as usize,
-                floor + 2 * (!since.0.wrapping_mul(time_scale) >> (u64::BITS - TIME_BITS)),
-            )
+        let mut stake = |to: LpId, since: Time, likeness: u8| {
+            // The earlier it is, the higher.
+            let claim = floor + 2 * (!since.0.wrapping_mul(time_scale) >> (u64::BITS - TIME_BITS)) as u32;
+            let lp = to.0.wrapping_sub(first);
+            let known = &mut claims[lp as usize];
+            *known = select_unpredictable(*known > claim, *known, claim) | u32::from(*known == claim);
+            Entry { lp_and_likeness: lp * LIKENESSES as u32 + u32::from(likeness) % LIKENESSES as u32, claim }
         };
-        let of_packet = |it: &Arrival| claim(it.address().to(), it.address().since(base));
-        let of_envelope = |it: &Envelope<E>| claim(it.to, Time(it.key.time().0.wrapping_sub(base.0)));
-        let mut stake =
-            |(lp, claim): (usize, u64)| claims[lp] = claims[lp].max(claim) | u64::from(claims[lp] == claim);
-        due.arrivals.iter().map(of_packet).for_each(&mut stake);
-        due.events.iter().map(of_envelope).for_each(&mut stake);
-
-        let row = |(lp, claim): (usize, u64), likeness: u8| {
-            select_unpredictable(claims[lp] == claim, usize::from(likeness) % LIKENESSES, LIKENESSES)
+        entries.clear();
+        hook(
+            "`likeness`",
+            #[inline(always)]
+            || {
+                entries.extend(due.arrivals.iter().map(
+                    #[inline(always)]
+                    |it| {
+                        let likeness =
+                            E::from_packet(it.address().port(), &it.header).map_or(0, |it| it.likeness());
+                        stake(it.address().to(), it.address().since(base), likeness)
+                    },
+                ));
+                entries.extend(due.events.iter().map(
+                    #[inline(always)]
+                    |it| stake(it.to, Time(it.key.time().0.wrapping_sub(base.0)), it.event.likeness()),
+                ));
+            },
+        );
+        let row = |&Entry { lp_and_likeness, claim }: &Entry| {
+            let (lp, likeness) =
+                (lp_and_likeness as usize / LIKENESSES, lp_and_likeness as usize % LIKENESSES);
+            select_unpredictable(claims[lp] == claim, likeness, LIKENESSES)
         };
-        let likeness =
-            |it: &Arrival| E::from_packet(it.address().port(), &it.header).map_or(0, |it| it.likeness());
-        hook("`likeness`", || {
-            let of_packets = due.arrivals.iter().map(|it| row(of_packet(it), likeness(it)));
-            deal(of_packets, 0, rows, [&mut leaders.packets, &mut followers.packets]);
-            let of_envelopes = due.events.iter().map(|it| row(of_envelope(it), it.event.likeness()));
-            deal(of_envelopes, due.arrivals.len(), rows, [&mut leaders.envelopes, &mut followers.envelopes]);
-        });
+        let (packets, envelopes) = entries.split_at(due.arrivals.len());
+        deal(packets.iter().map(row), 0, rows, [&mut leaders.packets, &mut followers.packets]);
+        deal(
+            envelopes.iter().map(row),
+            packets.len(),
+            rows,
+            [&mut leaders.envelopes, &mut followers.envelopes],
+        );
     }
 }
 

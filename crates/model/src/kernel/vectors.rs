@@ -15,9 +15,7 @@ pub fn by_vectors<T>(work: impl FnOnce(bool) -> T) -> T {
         macro_rules! has {
             ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&* };
         }
-        if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "bmi1", "bmi2", "lzcnt", "popcnt")
-            && !crate::trial::on(2)
-        {
+        if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "bmi1", "bmi2", "lzcnt", "popcnt") {
             // SAFETY: the processor has every feature that it was compiled for.
             return unsafe { wide(work) };
         }

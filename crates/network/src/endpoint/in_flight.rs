@@ -18,6 +18,9 @@ use crate::scenario::keys::HORIZON;
 
 /// A list with room for more attempts than this gives back what it does not need.
 const SHORT: usize = 32;
+/// A list drops what has been answered before it grows past these lengths, and when its bits run out. That can't go by
+/// its capacity, which is no part of the state.
+const TRIMMED_AT: [usize; 2] = [4, 16];
 /// An attempt that is not where its sequence number says gets so many guesses, before the list is bisected.
 const GUESSES: usize = 6;
 
@@ -109,7 +112,7 @@ impl InFlight {
     pub fn push(&mut self, transmission: Time, piece: Piece) {
         if (piece.sequence != self.next_sequence)
             | (self.answered.leading_zeros() == 0)
-            | (self.recent.len() == self.recent.capacity())
+            | TRIMMED_AT.contains(&self.recent.len())
         {
             self.prepare_for(piece.sequence);
         }
@@ -131,7 +134,7 @@ impl InFlight {
             self.recent.drain(..gone as usize);
             self.answered &= u32::MAX.unbounded_shr(unused as u32 + gone);
         }
-        if self.answered.leading_zeros() == 0 || self.recent.len() == self.recent.capacity() {
+        if self.answered.leading_zeros() == 0 {
             self.tidy();
         }
     }

@@ -23,7 +23,7 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
     hops.each_charted(
         chart.map(|chart| {
             (
-                inline(
+                as_chart(
                     #[inline(always)]
                     move |lp, _, words| chart.way(lp, words).0,
                 ),
@@ -61,7 +61,7 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
 
 /// Gives a closure the type of a chart's.
 #[inline(always)]
-fn inline<F: Fn(warpsim_model::LpId, u16, &warpsim_model::Header) -> u64>(way: F) -> F {
+fn as_chart<F: Fn(warpsim_model::LpId, u16, &warpsim_model::Header) -> u64>(way: F) -> F {
     way
 }
 

@@ -28,8 +28,7 @@ pub(super) fn count_early<M: Model>(
     if is_cold {
         fetch_first_ports(model, (lps, first_lp), refunds);
     }
-    let count_on =
-        if is_cold || warpsim_model::trial::on(8) { count_on::<M, true> } else { count_on::<M, false> };
+    let count_on = if is_cold { count_on::<M, true> } else { count_on::<M, false> };
     let mut totals = Totals::of_narrow(refunds, base);
     let mut next = 0;
     loop {

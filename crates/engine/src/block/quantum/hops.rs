@@ -46,7 +46,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         let (end, Self { run, verdict, .. }) = (self.begin(), self);
-        let chart = chart.filter(|_| run.arrivals.len() >= LEAST_CHARTED && !warpsim_model::trial::on(4));
+        let chart = chart.filter(|_| run.arrivals.len() >= LEAST_CHARTED);
         if run.routed == 0 {
             run.begin_routing();
             chart.as_ref().inspect(|(way, _)| chart_all(run.arrivals, *way, &mut run.ways.charted));

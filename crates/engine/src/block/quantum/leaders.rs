@@ -28,27 +28,14 @@ impl<M: Model> Run<'_, M> {
     #[inline(never)]
     fn run_kind<const ARE_PACKETS: bool, const IS_COLD: bool>(&mut self) -> Result<(), Impossible> {
         let (note_event, kind) = (CurrentEvent::installed().marker(), usize::from(!ARE_PACKETS));
-        use warpsim_model::trial::on;
-        let (far, near) = if on(128) {
-            (24, 8)
-        } else if on(256) {
-            (24, 2)
-        } else {
-            (FAR, NEAR)
-        };
-        if IS_COLD && on(64) {
-            self.leaders[kind].iter().for_each(|&place| self.fetch_far::<ARE_PACKETS>(place));
-            if !on(32) {
-                self.leaders[kind].iter().for_each(|&place| self.fetch_near::<ARE_PACKETS>(place));
-            }
-        } else if IS_COLD {
-            self.leaders[kind].iter().take(far).for_each(|&place| self.fetch_far::<ARE_PACKETS>(place));
+        if IS_COLD {
+            self.leaders[kind].iter().take(FAR).for_each(|&place| self.fetch_far::<ARE_PACKETS>(place));
         }
         while let &[place, ref rest @ ..] = self.leaders[kind] {
             (self.leaders[kind], self.running) = (rest, Running::At(place));
-            if IS_COLD && !on(64) {
-                rest.get(far - 1).inspect(|&&far| self.fetch_far::<ARE_PACKETS>(far));
-                rest.get(near - 1).filter(|_| !on(32)).inspect(|&&near| self.fetch_near::<ARE_PACKETS>(near));
+            if IS_COLD {
+                rest.get(FAR - 1).inspect(|&&far| self.fetch_far::<ARE_PACKETS>(far));
+                rest.get(NEAR - 1).inspect(|&&near| self.fetch_near::<ARE_PACKETS>(near));
             }
             match ARE_PACKETS {
                 true => self.handle_packet(&self.arrivals[place as usize], &note_event)?,

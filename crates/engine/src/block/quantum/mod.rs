@@ -54,10 +54,7 @@ impl<M: Model> Turn<'_, M> {
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
             warmth.is_warm = events >= BUSY * count && is_small && !has_visits;
-            if stage == 1 && events > 500 && warpsim_model::trial::on(512) {
-                warpsim_model::touch(&lps[..]);
-            }
-            if warmth.is_warm && count > 0 && !warpsim_model::trial::on(1024) {
+            if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
             }
@@ -156,10 +153,7 @@ impl<M: Model> Turn<'_, M> {
             stage.filter(|_| is_fast && self.model.has_visits() && (least..=Stub::PLACES).contains(&events));
         let has_leaders = stage.is_some_and(|stage| {
             let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
-            !warpsim_model::trial::on(1)
-                && stage != SWITCHES
-                && visited_stage.is_none()
-                && range.contains(&events)
+            stage != SWITCHES && visited_stage.is_none() && range.contains(&events)
         });
         let (order, tickets, leaders, packet_tickets) = if has_leaders {
             lineup.arrange(

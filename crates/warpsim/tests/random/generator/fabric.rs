@@ -16,8 +16,13 @@ pub fn generate(dice: &mut Dice, topology: &Topology, scenario: &mut Scenario) -
         "router": router(dice, mtu + header, scenario),
         "routing": routing(dice, topology),
         "transport": merge(transport(dice, mtu), json!({ "mtu": format!("{mtu}B"), "header": format!("{header}B") })),
-        "hello": dice.maybe(0.4, |dice| json!({ "every": dice.time(1000..=8000), "dead_after": dice.number(1..=3) })),
+        "hello": dice.maybe(0.4, hello),
     })
+}
+
+fn hello(dice: &mut Dice) -> Value {
+    let (every, dead_after) = (dice.time(1000..=8000), dice.number(1..=3));
+    json!({ "every": every, "dead_after": dead_after, "send_all": (dead_after == 2).then_some(true) })
 }
 
 fn links(dice: &mut Dice, scenario: &mut Scenario) -> Value {
