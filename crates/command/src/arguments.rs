@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
-use clap::{ArgGroup, Args, Parser};
+use clap::{ArgGroup, Args, Parser, ValueEnum};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
 use warpsim_model::{Bytes, Time};
@@ -26,6 +26,12 @@ const HANDLER_LIMIT: &str = "10s";
 pub struct Run {
     #[command(flatten)]
     pub common: CommonFlags,
+
+    // Flows take about a hundred-thousandth of the time on a training step. They are off since they only estimate. Turn them on
+    // to choose which designs to run. See journal/flow-tier.md.
+    /// How closely the network is followed
+    #[arg(long, value_enum, default_value_t)]
+    pub fidelity: Fidelity,
 
     /// A what-if: start from the latest checkpoint of the run in DIR that the scenario's differences can't have
     /// affected. The result is that of a run from zero
@@ -84,6 +90,15 @@ pub struct Run {
     /// For sweeps: --workers is only a limit
     #[arg(long, hide = true)]
     pub or_fewer_workers: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Fidelity {
+    /// Every packet is simulated, for an exact result
+    #[default]
+    Packet,
+    /// Flows share links fairly, for a quick estimate.json
+    Flow,
 }
 
 impl Run {

@@ -140,6 +140,12 @@ impl Claim {
     /// Likewise for this process's own run. From then on the folder must be used by the claim's path, since that of its name
     /// may be another user's to change.
     pub fn hold(name: &Path, job: &Job) -> Result<Self, Failure> {
+        crate::estimate::refuse_estimate(name)?;
+        Self::hold_for_estimate(name, job)
+    }
+
+    /// The same, but the folder may have an estimate.
+    pub(crate) fn hold_for_estimate(name: &Path, job: &Job) -> Result<Self, Failure> {
         // One that is refused must not be made, or made sticky.
         examine(name, job)?;
         let out = directory::hold(name)?;

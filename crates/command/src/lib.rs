@@ -9,6 +9,7 @@ mod bar_terminal;
 pub mod claim;
 pub mod directory;
 pub mod display;
+pub mod estimate;
 pub mod failure;
 pub mod forecast;
 pub mod host;

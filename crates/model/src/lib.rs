@@ -131,6 +131,7 @@ mod random;
 mod rows;
 mod scenario;
 mod schema;
+mod screening;
 mod snapshot;
 mod statistics;
 mod table;
@@ -155,6 +156,7 @@ pub use random::{Random, mix};
 use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, TextPieces, Warning};
 pub use schema::schema_of;
+pub use screening::{Estimator, Screening};
 pub use snapshot::in_bulk;
 pub use statistics::{
     Convert, Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, SeriesTable, SeriesTotal,

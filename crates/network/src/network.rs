@@ -35,6 +35,8 @@ use crate::traffic::{AnyPattern, Scope};
 pub struct Network {
     pub(crate) seed: u64,
     pub(crate) topology: Box<dyn Topology>,
+    /// Its `kind`.
+    pub(crate) topology_kind: &'static str,
     pub(crate) placement: Placement,
     pub(crate) links: Links,
     pub(crate) router: RouterDesign,

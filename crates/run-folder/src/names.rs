@@ -23,12 +23,14 @@ pub const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 pub(crate) const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 /// What a run has measured up to `--until`. The verdict takes its place.
 pub const PARTIAL: &str = "partial.json";
+/// What `--fidelity flow` writes in place of a result.
+pub const ESTIMATE: &str = "estimate.json";
 /// The page that `warpsim report` draws.
 pub const REPORT: &str = "report.html";
 /// What a run publishes when it is over, and would take for its own if it found it.
 pub const VERDICT: &[&str] = &[TABLES, FINAL_FILES[0], FINAL_FILES[1]];
 /// The other files that a run writes over.
-pub const BY_PRODUCTS: &[&str] = &[PARTIAL, EARLIER_FILES[0], EARLIER_FILES[1]];
+pub const BY_PRODUCTS: &[&str] = &[PARTIAL, EARLIER_FILES[0], EARLIER_FILES[1], ESTIMATE];
 /// What `explain` adds to a folder. A colleague may have run that, as they may have drawn the report.
 pub const EXPLANATIONS: &[&str] = &["explanation.json", "explanation.trace.json"];
 

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use warpsim_model::Model;
+use warpsim_model::{Estimator, Model};
 use warpsim_network::Network;
 use warpsim_runtime::Simulation;
 
@@ -23,5 +23,9 @@ impl Engines for Compiled {
         with_credits
             .or_else(|model| model.downcast().map(warpsim_sim_ethernet::simulation))
             .expect("each kind of fabric has a crate of engines")
+    }
+
+    fn estimator<M: Model>(model: Arc<M>) -> Option<Arc<dyn Estimator>> {
+        warpsim_flow::estimator(model)
     }
 }

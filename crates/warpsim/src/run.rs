@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use warpsim_cluster::{Folder, Place, Settings, refuse_removed_run};
+use warpsim_command::estimate;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{Publication, in_launchers_way, set_aside};
 use warpsim_runtime::Job;
 
-use crate::arguments::{self, HostsFlag};
+use crate::arguments::{self, Fidelity, HostsFlag};
 use crate::claim::{self, Claim};
 use crate::display::{self, Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, Shortage, While};
@@ -25,6 +26,9 @@ use crate::what_if::Parent;
 use crate::{directory, host, overwrite, records, retry, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
+    if arguments.fidelity == Fidelity::Flow {
+        return estimate::run(arguments, models);
+    }
     // A sequential run catches them only once it has work to save.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = retry::pause(&signals).and_then(|()| run_in_folder(arguments, models, signals.clone()));
@@ -118,6 +122,9 @@ fn run_in_folder(
     let (out, job) = (common.out(), &scenario.job);
     let starting = warn_if_disk_is_slow(&out);
     let successor = Successor::enter(&out, job)?;
+    if arguments.overwrite {
+        estimate::make_way(&out, job)?;
+    }
     let is_new = arguments.overwrite && !overwrite::has_run_of(&out, job);
     drop(starting);
     let machines = fleet.clone().filter(|fleet| !fleet.is_local());

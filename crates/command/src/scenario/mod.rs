@@ -37,7 +37,9 @@ pub use overrides::Override;
 use serde_json::Value;
 use settings::Settings;
 pub use source::Source;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Model, ModelUser, Summary};
+use warpsim_model::{
+    Bytes, Estimator, FromScenario, Inputs, Invalid, Malformed, Model, ModelUser, Screening, Summary,
+};
 use warpsim_runtime::{Job, Simulation};
 
 use crate::display;
@@ -96,6 +98,11 @@ impl<D> SharedDesign<D> {
 pub trait Engines {
     /// The model, with all that can run it.
     fn simulation<M: Model>(model: Arc<M>) -> Arc<dyn Simulation>;
+
+    /// What can estimate its figures, if anything.
+    fn estimator<M: Model>(_model: Arc<M>) -> Option<Arc<dyn Estimator>> {
+        None
+    }
 }
 
 /// In the crate that names the model.
@@ -111,16 +118,17 @@ impl Engines for InTheProgram {
 struct Erase<E>(PhantomData<E>);
 
 impl<D, E: Engines> ModelUser<D> for Erase<E> {
-    type Output = (Arc<dyn Simulation>, SharedDesign<D>);
+    type Output = (Arc<dyn Simulation>, Option<Arc<dyn Estimator>>, SharedDesign<D>);
 
     fn take<M: Model + Borrow<D>>(self, model: M) -> Self::Output {
         let model = Arc::new(model);
-        (E::simulation(model.clone()), SharedDesign(model))
+        (E::simulation(model.clone()), E::estimator(model.clone()), SharedDesign(model))
     }
 }
 
 struct Built {
     simulation: Arc<dyn Simulation>,
+    estimator: Option<Arc<dyn Estimator>>,
     overview: Arc<dyn Overview>,
     model_warnings: Vec<Warning>,
     memory: MemoryEstimate,
@@ -144,9 +152,11 @@ impl ModelKind {
             // Even a key that does not apply must be well formed.
             M::check_form(&parse(table.clone())?).map_err(explain)?;
             inputs.ignored.extend(ignored::remove_other_kinds(&mut table, schema, ""));
-            let (simulation, design) = M::build(parse(table)?, inputs)?.into_model(Erase::<E>(PhantomData));
+            let (simulation, estimator, design) =
+                M::build(parse(table)?, inputs)?.into_model(Erase::<E>(PhantomData));
             Ok(Built {
                 simulation,
+                estimator,
                 model_warnings: design.get().warnings().into_iter().map(Warning::from).collect(),
                 memory: match inputs.was_validated() {
                     true => MemoryEstimate::default(),
@@ -181,6 +191,7 @@ fn schema_of<M: FromScenario>() -> &'static Value {
 pub struct Scenario {
     pub job: Job,
     pub simulation: Arc<dyn Simulation>,
+    estimator: Option<Arc<dyn Estimator>>,
     pub overview: Arc<dyn Overview>,
     /// Those of the result's warnings that are known without running it.
     pub model_warnings: Vec<Warning>,
@@ -212,7 +223,7 @@ impl Scenario {
         let folder = source.scenario.parent().map(Path::to_owned);
         let mut inputs = Files { folder, ..Files::default() };
         let schema = (kind.schema)();
-        let Built { simulation, overview, model_warnings, memory } =
+        let Built { simulation, estimator, overview, model_warnings, memory } =
             table_check::refuse_lists_for_tables(&table, schema, "")
                 .and_then(|()| (kind.build)(table, &mut inputs))
                 .map_err(|invalid| describe_missing_key(invalid, schema))
@@ -242,6 +253,7 @@ impl Scenario {
         Ok(Self {
             job,
             simulation,
+            estimator,
             overview,
             model_warnings,
             ignored,
@@ -254,10 +266,11 @@ impl Scenario {
     /// That of a job which was validated elsewhere.
     pub fn of_job(job: Job, models: &[ModelKind]) -> Result<Self, Failure> {
         let mut inputs = Files::default();
-        let Built { simulation, overview, model_warnings, memory } = build_job(&job, models, &mut inputs)?;
+        let Built { simulation, estimator, overview, model_warnings, memory } =
+            build_job(&job, models, &mut inputs)?;
         let (document, ignored, doubtful) = (Document::of_job(&job), Vec::new(), Vec::new());
         let job = Job { compiled: inputs.compiled, ..job };
-        Ok(Self { job, simulation, overview, model_warnings, ignored, doubtful, memory, document })
+        Ok(Self { job, simulation, estimator, overview, model_warnings, ignored, doubtful, memory, document })
     }
 
     /// The keys that are ignored, and then the values that are allowed but probably unwise.
@@ -272,6 +285,23 @@ impl Scenario {
         let mut settings = settings::of(&self.job);
         settings.retain(|key, _| !self.ignored.iter().any(|ignored| ignored.covers(key)));
         settings
+    }
+
+    /// How far its flow estimate can be trusted. It fails if that would be blind to something in the scenario.
+    pub fn screen(&self) -> Result<Screening, Failure> {
+        self.estimator()?.screen().map_err(|invalid| self.document.refuse(&invalid))
+    }
+
+    /// Its flow estimate, once it has passed the [screening](Self::screen).
+    pub fn estimate(&self) -> Result<Summary, Failure> {
+        self.estimator()?.estimate().while_("estimating")
+    }
+
+    fn estimator(&self) -> Result<&dyn Estimator, Failure> {
+        self.estimator.as_deref().ok_or_else(|| {
+            let problem = format!("the {} model has no flow estimate", self.job.model);
+            Failure::BadInput(miette::miette!(help = "leave out `--fidelity flow`", "{problem}"))
+        })
     }
 
     /// The scenario's file.

@@ -24,7 +24,7 @@ pub use self::detour::Detours;
 #[doc(hidden)]
 pub use self::load_cache::LoadCache;
 #[doc(hidden)]
-pub use self::route::{Origin, Routing};
+pub use self::route::{Origin, Routing, Way};
 #[doc(hidden)]
 pub use self::rule::AnyRule;
 #[doc(hidden)]

@@ -45,6 +45,7 @@ pub enum Origin {
 
 /// How a packet goes on from a router.
 #[derive(Clone, Copy)]
+#[doc(hidden)]
 pub struct Way {
     pub output: PortId,
     /// What the packet has on that link.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
 
+use super::job::outline::Gathering;
 use crate::ids::EndpointId;
 use crate::reduction::Contribution;
 
@@ -66,6 +67,16 @@ pub trait Host {
     fn contribute(&mut self, _part: Contribution) -> Result<(), Impossible> {
         Err(impossible!("it has no switch that can reduce"))
     }
+
+    /// Whether it may [take a collective whole](Self::gather).
+    #[doc(hidden)]
+    fn gathers(&self) -> bool {
+        false
+    }
+
+    /// Takes a rank's whole part in the collective with this first `tag`, and sets off the `timer` when that has ended.
+    #[doc(hidden)]
+    fn gather(&mut self, _gathering: &Gathering, _tag: u32, _timer: u32) {}
 
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);

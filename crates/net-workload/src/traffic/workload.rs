@@ -2,9 +2,11 @@
 
 use warpsim_model::{Bandwidth, Bytes, Random, Summary, Time, Warning};
 
+use super::job::outline::{Gathering, Outline};
 use super::tally::{Tally, Totals};
 use super::volume::{OfferedLoad, Volume};
 use crate::ids::EndpointId;
+use crate::layout::servers::Servers;
 
 /// One `[[traffic]]` entry, apart from any endpoint's progress in it. [`Pattern`](super::Pattern) has the rest.
 pub trait Workload: Send + Sync {
@@ -125,6 +127,12 @@ pub trait Workload: Send + Sync {
 
     /// Adds one of its messages that never arrived whole to its own statistics, if it keeps any.
     fn note_failed(&self, _tag: u32, _tally: &mut Tally) {}
+
+    /// The steps of a collective that it has had a host [take whole](super::Host::gather).
+    #[doc(hidden)]
+    fn outline<'a>(&'a self, _gathering: Gathering, _servers: &'a Servers) -> Option<Box<dyn Outline + 'a>> {
+        None
+    }
 
     /// What it has to report besides its messages.
     fn conclude(&self, _totals: &Totals) -> Option<Conclusion> {

@@ -2,8 +2,8 @@
 
 /// What is known of a design's deadlocks once it is built.
 pub struct Deadlock {
-    pub(super) is_topology_built_in: bool,
-    pub(super) is_rule_built_in: bool,
+    pub is_topology_built_in: bool,
+    pub is_rule_built_in: bool,
     /// If it had to be found already.
     pub(super) verdict: Option<Verdict>,
     /// It is `None` if there is no telling.

@@ -190,6 +190,7 @@ impl FromScenario for Network {
             marking: None,
             timings: Timings::default(),
             topology,
+            topology_kind: kind.name,
             placement,
             links,
             router,

@@ -63,12 +63,8 @@ impl<N: HostInterface<M>, M: AnyNetwork> HostView<'_, '_, N, M> {
         Ok(first..self.nic.next_sequence())
     }
 
-    fn tell_after(&mut self, least: Time, to: EndpointId, tag: u32) {
-        let (ends, network) = ([self.me(), to], self.network);
-        let switch = network.servers.switch_between(ends[0], to);
-        let delay = switch.map_or_else(|| out_of_band::least_delay(ends, network), |switch| switch.latency);
-        // If it took no time, a rank could never know that it has heard all that a moment brings.
-        let delay = delay.max(least).max(Time(1));
+    fn send_word(&mut self, to: EndpointId, tag: u32, ahead: bool) {
+        let (delay, network) = (out_of_band::telling([self.me(), to], ahead, self.network), self.network);
         self.cx.send(network.placement.endpoint_lp(to), delay, Event::Traffic { entry: self.entry, tag });
     }
 }
@@ -136,11 +132,11 @@ impl<N: HostInterface<M>, M: AnyNetwork> Host for HostView<'_, '_, N, M> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        self.tell_after(out_of_band::idle_delay([self.me(), to], self.network), to, tag);
+        self.send_word(to, tag, false);
     }
 
     fn tell_ahead(&mut self, to: EndpointId, tag: u32) {
-        self.tell_after(Time::ZERO, to, tag);
+        self.send_word(to, tag, true);
     }
 
     fn start_followers(&mut self) {

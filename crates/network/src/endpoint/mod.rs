@@ -13,7 +13,7 @@ pub mod out_of_band;
 mod outbox;
 mod outgoing;
 mod send_queue;
-mod start;
+pub mod start;
 pub mod submission;
 pub mod timer;
 pub mod transport;

@@ -30,6 +30,14 @@ pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
     way.saturating_sub(Time(1)).max(least_delay(ends, network))
 }
 
+/// How long it takes to [tell](crate::traffic::Host::tell) an endpoint something, or to do so `ahead` of any packet.
+pub fn telling(ends @ [from, to]: [EndpointId; 2], ahead: bool, network: &Network) -> Time {
+    let switch = network.servers.switch_between(from, to);
+    let least = switch.map_or_else(|| least_delay(ends, network), |switch| switch.latency);
+    // If it took no time, a rank could never know that it has heard all that a moment brings.
+    least.max(if ahead { Time::ZERO } else { idle_delay(ends, network) }).max(Time(1))
+}
+
 /// What a packet of no size takes on an idle shortest path, which may begin with a scale-up switch.
 pub fn idle_delay([from, to]: [EndpointId; 2], network: &Network) -> Time {
     let Network { servers, topology, placement, links, .. } = network;

@@ -29,9 +29,8 @@ pub fn start_entry<M: AnyNetwork>(
     cx: &mut Context<M>,
     at_once: impl FnOnce(&mut Context<M>) -> Option<AnyState>,
 ) -> Option<(EntryId, AnyState)> {
-    let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
-    let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
-    let put_aside = seed.map(|seed| std::mem::replace(cx.random(), Random::new(seed, stream)));
+    let start = network.traffic_scopes[entry.index()].start;
+    let put_aside = own_random(entry, me, network).map(|own| std::mem::replace(cx.random(), own));
     let (earlier, pause) = awaited(entry.index(), me, network);
     let waits = earlier.is_some();
     let role = match start.max(pause) {
@@ -53,9 +52,15 @@ pub fn start_entry<M: AnyNetwork>(
     Some((entry, role?))
 }
 
+/// What an entry that has a `seed` draws from at time zero.
+pub fn own_random(entry: EntryId, me: EndpointId, network: &Network) -> Option<Random> {
+    let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
+    network.traffic_scopes[entry.index()].seed.map(|seed| Random::new(seed, stream))
+}
+
 /// The entry for whose end an entry waits at an endpoint. It passes over those that have no work there, and waits for the
 /// sum of their `start`s too.
-fn awaited(entry: usize, me: EndpointId, network: &Network) -> (Option<usize>, Time) {
+pub fn awaited(entry: usize, me: EndpointId, network: &Network) -> (Option<usize>, Time) {
     let (mut earlier, mut pause) = (network.traffic_scopes[entry].after, Time::ZERO);
     while let Some(idle) = earlier.filter(|&it| !network.traffic[it].finishes_at(me)) {
         let Scope { after, start, .. } = network.traffic_scopes[idle];

@@ -12,7 +12,7 @@ pub mod parts;
 pub mod path;
 mod path_cost;
 pub mod port;
-mod routes;
+pub mod routes;
 pub mod signal;
 pub mod slices;
 pub mod switch;

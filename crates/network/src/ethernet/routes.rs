@@ -4,7 +4,7 @@ use warpsim_model::mix;
 
 use super::frame::Frame;
 use crate::containers::port_set::share_of;
-use crate::ids::{PortId, RouterId};
+use crate::ids::{EndpointId, PortId, RouterId};
 use crate::packet::Packet;
 use crate::state::AnyState;
 use crate::topology::Trip;
@@ -54,12 +54,16 @@ pub fn ask_rule(
     Some(way.output)
 }
 
+#[inline(always)]
+pub fn salt_of_flow(ends: [EndpointId; 2], entropy: u16, network: &Network) -> u64 {
+    let [source, destination] = network.placement.addresses.of(ends);
+    mix(network.ethernet().salt ^ (source << 40 | destination << 16 | u64::from(entropy)))
+}
+
 /// What breaks ties between paths: the same for all of a flow's frames with one entropy, or drawn anew for each.
 #[inline(always)]
 fn salt(frame: &Frame, network: &Network) -> u64 {
-    let [source, destination] = network.placement.addresses.of([frame.source(), frame.destination()]);
-    let of_flow =
-        mix(network.ethernet().salt ^ (source << 40 | destination << 16 | u64::from(frame.entropy)));
+    let of_flow = salt_of_flow([frame.source(), frame.destination()], frame.entropy, network);
     match network.routing.keeps_flows_together() {
         true => of_flow,
         false => mix(of_flow ^ frame.sent().0 ^ u64::from(frame.sequence) << 32),

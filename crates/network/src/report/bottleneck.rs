@@ -17,7 +17,7 @@ use crate::report::rounding::roughly;
 /// A link is full if it sends for this share of the measuring window.
 pub const FULL: f64 = 0.99;
 /// Buffers are blamed only if their credits keep a link busy for less than this share of the time.
-const ENOUGH_CREDIT: f64 = 0.95;
+pub const ENOUGH_CREDIT: f64 = 0.95;
 /// And only if this share of that link's packets, or more, waited for a credit.
 const LEAST_SHARE_STALLED: f64 = 0.25;
 
@@ -170,7 +170,7 @@ impl Bottleneck {
 }
 
 /// The share of a link's rate that one buffer's credits allow full packets, if a round trip holds `pipe` bytes.
-fn credit_rate(buffer: u32, pipe: u32, network: &Network) -> f64 {
+pub fn credit_rate(buffer: u32, pipe: u32, network: &Network) -> f64 {
     let packet = network.router.credit_unit;
     f64::from(buffer / packet * packet) / f64::from(pipe)
 }

@@ -33,7 +33,7 @@ enum Bound {
 }
 
 pub struct Expectation {
-    figure: String,
+    pub figure: String,
     /// Their quantities are in the figure's unit.
     bounds: Vec<(Relation, Value)>,
 }

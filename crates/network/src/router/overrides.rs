@@ -29,6 +29,11 @@ impl Overrides {
         Self { given: given.clone(), entries: vec![Vec::new()], variants: Vec::new() }
     }
 
+    /// How many entries the scenario has.
+    pub fn count(&self) -> usize {
+        self.given.overrides.len()
+    }
+
     /// Finds each router's variant.
     pub fn resolve(
         &mut self,

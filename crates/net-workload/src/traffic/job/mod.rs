@@ -23,6 +23,7 @@ mod in_network;
 pub mod inference;
 mod layout;
 mod library;
+pub mod outline;
 mod part;
 mod pattern;
 mod phase;

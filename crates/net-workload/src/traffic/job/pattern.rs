@@ -7,11 +7,13 @@ use super::account::{self, Extent};
 use super::description;
 use super::groups::Groups;
 use super::library::{self, gpu::Gpu};
+use super::outline::{Gathering, JobOutline, Outline};
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
 use super::slices::Slices;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
+use crate::layout::servers::Servers;
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::host::Host;
 use crate::traffic::members::Members;
@@ -232,6 +234,12 @@ impl<P: Program> Workload for Job<P> {
 
     fn has_timeline(&self) -> bool {
         true
+    }
+
+    fn outline<'a>(&'a self, gathering: Gathering, servers: &'a Servers) -> Option<Box<dyn Outline + 'a>> {
+        let Self { program, members, groups, costs, .. } = self;
+        let (library, slices) = (self.library.as_ref(), self.slices);
+        Some(Box::new(JobOutline { gathering, program, members, groups, costs, library, slices, servers }))
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {

@@ -61,8 +61,18 @@ pub trait Program: Send + Sync {
         group.first + place * group.stride
     }
 
-    /// The size of a collective's next message.
+    /// The size of the next message of a rank's collective, if that has no [sizing](Self::sizing).
     fn message_size(&self, planned: Planned, _progress: &Self::Progress, _random: &mut Random) -> Bytes {
+        planned.size
+    }
+
+    /// If the sizes of a collective's messages are the same each time: a number for [the rule](Self::size_by) that gives them.
+    fn sizing(&self, _task: u32, _progress: &Self::Progress) -> Option<u8> {
+        Some(0)
+    }
+
+    /// The size of a rank's message by such a rule.
+    fn size_by(&self, _sizing: u8, _rank: u32, planned: Planned) -> Bytes {
         planned.size
     }
 

@@ -11,6 +11,7 @@ use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::library::gpu::{Gpu, Sent};
+use super::outline::Gathering;
 use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
 use super::rings::Seat;
 use super::slices::Slices;
@@ -25,6 +26,9 @@ use crate::traffic::slots::{LOCAL, Slots};
 
 /// After so many tasks in one event, even a computation that takes no time sets a timer, so that the event stays short.
 const MOST_AT_ONCE: u64 = 1 << 21;
+
+/// The step of a collective that the host has taken whole.
+const GATHERED: u32 = u32::MAX;
 
 /// The tags of its timers are below this.
 pub const TIMER_TAGS: u32 = 1 << 31;
@@ -247,12 +251,9 @@ impl<P: Program> Turn<'_, P> {
                     self.work_for(time, running);
                     false
                 }
+                Task::Collective { .. } if self.host.gathers() && self.hand_to_host(running) => false,
                 Task::Collective { collective, .. } => {
-                    let launch = self
-                        .library
-                        .filter(|_| collective.ranks > 1)
-                        .map_or(Time::ZERO, |it| it.lead(&collective));
-                    self.is_done_at_once(collective.preparation(self.costs).saturating_add(launch), running)
+                    self.is_done_at_once(collective.lead(self.costs, self.library), running)
                 }
                 Task::Send { to, size, tag } => {
                     self.send(to, size, tag)?;
@@ -288,8 +289,24 @@ impl<P: Program> Turn<'_, P> {
         Ok(())
     }
 
+    /// Has the host take a whole collective, if it is one that can be.
+    fn hand_to_host(&mut self, running: Running) -> bool {
+        let Task::Collective { collective, group, first_tag, .. } = running.task else { return false };
+        let sizing = self.program.sizing(running.id, &self.rank.progress);
+        let Some(gathering) = sizing.and_then(|it| Gathering::of(collective, group, it)) else {
+            return false;
+        };
+        self.rank.tasks.entry(running.key, || Running { step: GATHERED, ..running });
+        self.host.gather(&gathering, first_tag, self.tag_for(self.rank.number, running.key));
+        true
+    }
+
     /// Takes a task that waits for nothing as far as it can go.
     fn proceed(&mut self, mut running: Running) -> Result<(), Impossible> {
+        if running.step == GATHERED {
+            self.finish(running);
+            return Ok(());
+        }
         if let Running { task: Task::Collective { collective, group, place, .. }, ring: None, .. } = running
             && let Some(seats) = self.groups.seats(&collective, group, place)
         {
@@ -332,18 +349,18 @@ impl<P: Program> Turn<'_, P> {
         };
         if collective.is_sliced() {
             let awaited = self.send_in_slices(&step, group, tag)?;
-            if self.slices.are_paced && self.slices.count(step.size) > 1 && collective.spread.per_server == 1
-            {
-                let busiest = step.size * u64::from(2 * (collective.ranks - 1).min(2));
-                running.sent_at = self.host.now() + self.host.bandwidth().time_for(busiest);
-            }
+            running.sent_at =
+                self.host.now() + self.slices.pace(&collective, step.size, self.host.bandwidth());
             return Ok(self.receive(tag, awaited, *running)? && self.end_step(running));
         }
-        let mut sent = Sent::default();
+        let (mut sent, sizing) = (Sent::default(), self.program.sizing(running.id, &self.rank.progress));
         for (peer, size) in step.messages() {
             let peer = running.ring.and_then(|ring| ring.seat).map_or(peer, |seat| seat.successor);
             let planned = Planned { task: running.id, places: [place, peer], size };
-            let size = self.program.message_size(planned, &self.rank.progress, self.host.random());
+            let size = match sizing {
+                Some(sizing) => self.program.size_by(sizing, self.rank.number, planned),
+                None => self.program.message_size(planned, &self.rank.progress, self.host.random()),
+            };
             let to = self.program.member(group, peer);
             self.send(to, size, tag)?;
             if self.library.is_some() {

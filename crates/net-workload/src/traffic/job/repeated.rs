@@ -190,6 +190,10 @@ impl Program for Repeated {
         (0..self.ranks).filter_map(|rank| Some((rank, self.next(rank, &mut self.begin(rank))?.1)))
     }
 
+    fn sizing(&self, _: u32, _: &Progress) -> Option<u8> {
+        self.drawn_sizes.is_none().then_some(0)
+    }
+
     fn message_size(&self, planned: Planned, _: &Progress, random: &mut Random) -> Bytes {
         self.drawn_sizes.as_ref().map_or(planned.size, |sizes| sizes.draw(random))
     }

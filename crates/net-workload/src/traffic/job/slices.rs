@@ -4,8 +4,9 @@
 //! link and fill the switch's buffers, while their senders' other peers wait. Slices share each link evenly.
 //! That is the NIC's work, so it costs the host nothing, and what takes no NIC is not cut.
 
-use warpsim_model::Bytes;
+use warpsim_model::{Bandwidth, Bytes, Time};
 
+use super::collective::Collective;
 use crate::traffic::blueprint::Blueprint;
 
 /// A few of these fit in a switch's buffer, and smaller ones would only add messages.
@@ -16,7 +17,7 @@ pub struct Slices {
     size: Bytes,
     /// Connections take turns whatever the order of the slices, so a rank that ran ahead would take bandwidth from the chunks
     /// that are waited for. Each step then lasts as long as the busiest rank's NIC needs.
-    pub are_paced: bool,
+    are_paced: bool,
 }
 
 impl Slices {
@@ -27,6 +28,16 @@ impl Slices {
 
     pub fn count(self, message: Bytes) -> u32 {
         (message.0 / self.size.0).clamp(1, (u32::MAX / 4).into()) as u32
+    }
+
+    /// How long a step lasts at least, whose messages have this `size`, at a rank whose links have this `bandwidth`.
+    pub fn pace(self, collective: &Collective, size: Bytes, bandwidth: Bandwidth) -> Time {
+        let is_paced = self.are_paced && self.count(size) > 1 && collective.spread.per_server == 1;
+        if is_paced {
+            bandwidth.time_for(size * u64::from(2 * (collective.ranks - 1).min(2)))
+        } else {
+            Time::ZERO
+        }
     }
 
     /// The bytes of a message in its first so many slices. The last takes what is left over.

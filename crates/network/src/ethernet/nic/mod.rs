@@ -16,7 +16,7 @@ pub mod counter;
 pub mod design;
 mod directory;
 pub mod endpoint;
-mod entropy;
+pub mod entropy;
 mod feedback;
 mod go_back_n;
 mod idle;

@@ -236,6 +236,10 @@ impl Program for Passes {
         self.instances.grid.member(group, place)
     }
 
+    fn sizing(&self, task: u32, batches: &Vec<Batch>) -> Option<u8> {
+        batches[task as usize].way.is_none().then_some(0)
+    }
+
     fn message_size(&self, planned: Planned, batches: &Vec<Batch>, _: &mut Random) -> Bytes {
         let Batch { way: Some(way), tokens, .. } = &batches[planned.task as usize] else {
             return planned.size;

@@ -28,6 +28,7 @@ use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
 use super::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
 use crate::traffic::host::{Activity, Host};
+use crate::traffic::job::transformer::experts::Way;
 use crate::traffic::tally::{Tally, Totals};
 
 pub const ABOUT: &str =
@@ -93,10 +94,15 @@ impl Program for Training {
         self.grid.member(group, place)
     }
 
-    fn message_size(&self, planned: Planned, progress: &Progress, _: &mut Random) -> Bytes {
-        let Some((way, level)) = progress.routing(planned.task) else { return planned.size };
-        let [_, server] = way.owner_and_server(planned.places);
-        let weight = self.dispatch.weight(level, self.grid.place(Expert, progress.rank), server);
+    /// Tokens that are routed unevenly have a rule for each way at each level.
+    fn sizing(&self, task: u32, progress: &Progress) -> Option<u8> {
+        Some(progress.routing(task).map_or(0, |(way, level)| 1 + 2 * level as u8 + way as u8))
+    }
+
+    fn size_by(&self, sizing: u8, rank: u32, planned: Planned) -> Bytes {
+        let Some(rule) = usize::from(sizing).checked_sub(1) else { return planned.size };
+        let [_, server] = [Way::ToExperts, Way::Back][rule % 2].owner_and_server(planned.places);
+        let weight = self.dispatch.weight(rule / 2, self.grid.place(Expert, rank), server);
         Bytes((planned.size.0 as f64 * weight).round() as u64)
     }
 

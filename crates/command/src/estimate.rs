@@ -1,0 +1,134 @@
+//! `run --fidelity flow`: a quick estimate in place of a result. A folder holds one or the other, and never both.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use miette::miette;
+use serde_json::{Value, json};
+use warpsim_model::Summary;
+use warpsim_run_folder::{is_written, remove_files_of_run, withdraw_output};
+use warpsim_runtime::Job;
+
+use crate::arguments::Run;
+use crate::claim::{self, Claim};
+use crate::directory::{self, ESTIMATE, HOSTS, LAUNCHER, PARTIAL, VERDICT};
+use crate::display;
+use crate::failure::{Failure, While};
+use crate::outcome::{Assessment, add_warnings};
+use crate::publish::MODEL_VERSION;
+use crate::scenario::{ModelKind, Scenario};
+
+pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
+    let (launch, common) = (Instant::now(), &arguments.common);
+    refuse_flags_for_packets(arguments)?;
+    let name =
+        common.out.clone().unwrap_or_else(|| PathBuf::from(format!("{}.estimate", common.out().display())));
+    let scenario = match arguments.claimed_job {
+        true => Scenario::of_job(claim::require_job(&name)?, models)?,
+        false => Scenario::load(&common.source, models)?,
+    };
+    scenario.screen()?;
+    refuse_packets(&name)?;
+    if arguments.overwrite && !claim::has_job(&name, &scenario.job) && has_own_estimate(&name) {
+        let out = directory::hold(&name)?;
+        let _lock = warpsim_cluster::lock(&out, true)?;
+        remove_files_of_run(&out).while_(format_args!("removing the estimate in {}", name.display()))?;
+    }
+    let claim = Claim::hold_for_estimate(&name, &scenario.job)?;
+    let _lock = claim.lock(true)?;
+    refuse_packets(&name)?;
+
+    let summary = scenario.estimate()?;
+    let estimate = contents(&summary, &scenario.job);
+    directory::publish_for_run(&claim.out, ESTIMATE, directory::pretty(&estimate))?;
+    let (assessment, file, wall) =
+        (Assessment::of(&estimate), name.join(ESTIMATE), launch.elapsed().as_secs_f64());
+    if common.json {
+        let line = json!({
+            "type": "estimated",
+            "wall_s": wall,
+            "outcome": assessment.outcome,
+            "warnings": assessment.warnings,
+            "unmet": Vec::from_iter(assessment.unmet().map(|unmet| &unmet.figure)),
+            "estimate": file.to_string_lossy(),
+        });
+        display::print(&line.to_string());
+    } else {
+        summary.text.lines().for_each(display::print);
+        assessment.lines().iter().for_each(|line| display::print(line));
+        display::print(&format!(
+            "This is an estimate, and not a result. It took {wall:.2} s, and is in {}",
+            file.display()
+        ));
+    }
+    match assessment.unmet().count() {
+        0 => Ok(()),
+        count => Err(Failure::Unmet(format!(
+            "An estimate meets none of the scenario's {count} expectations. To judge them, run it without `--fidelity flow`."
+        ))),
+    }
+}
+
+fn contents(summary: &Summary, job: &Job) -> Value {
+    let mut estimate = json!({ "fidelity": "flow", MODEL_VERSION: job.version });
+    summary.json.iter().for_each(|(key, value)| estimate[key] = value.clone());
+    add_warnings(&mut estimate, job);
+    estimate
+}
+
+/// Those that only tune a run are let be, so that one command line serves both tiers.
+fn refuse_flags_for_packets(arguments: &Run) -> Result<(), Failure> {
+    let common = &arguments.common;
+    let flags = [
+        ("--from", arguments.from.is_some()),
+        ("--hosts", arguments.hosts.is_some()),
+        ("--check-handlers", arguments.check_handlers),
+        ("--until", common.until.is_some()),
+        ("--keep-checkpoints", common.keep_checkpoints),
+        ("--store", common.store.is_some()),
+        ("--etcd", !common.etcd.is_empty()),
+    ];
+    flags.into_iter().find(|flag| flag.1).map_or(Ok(()), |(flag, _)| {
+        let help = format!("leave out {flag}, or `--fidelity flow`");
+        Err(Failure::BadInput(miette!(
+            help = help,
+            "an estimate is one short process with no checkpoints, and has no {flag}"
+        )))
+    })
+}
+
+fn has_own_estimate(out: &Path) -> bool {
+    is_written(out, ESTIMATE).unwrap_or(false)
+}
+
+/// An estimate never takes the place of packets, even with `--overwrite`: they may have taken days.
+fn refuse_packets(out: &Path) -> Result<(), Failure> {
+    match directory::first_taken(out, &[VERDICT, &[PARTIAL, HOSTS, LAUNCHER]].concat())? {
+        Some(name) => Err(directory::occupied(
+            out,
+            &format!("a run of packets ({name}), which an estimate must not be mixed with"),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Keeps packets out of an estimate's folder.
+pub(crate) fn refuse_estimate(out: &Path) -> Result<(), Failure> {
+    match directory::first_taken(out, &[ESTIMATE])? {
+        Some(_) => Err(Failure::BadInput(miette!(
+            help = "give --out another folder, or --overwrite",
+            "{} holds an estimate, which a run of packets must not be mixed with",
+            out.display()
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// For `--overwrite`: removes the job's own estimate. That of another job is set aside like any run.
+pub fn make_way(out: &Path, job: &Job) -> Result<(), Failure> {
+    if claim::has_job(out, job) && has_own_estimate(out) {
+        let _lock = warpsim_cluster::lock(out, true)?;
+        withdraw_output(out, ESTIMATE).while_(format_args!("removing the estimate in {}", out.display()))?;
+    }
+    Ok(())
+}
