@@ -29,8 +29,8 @@ pub struct Run {
 
     // Flows take about a hundred-thousandth of the time on a training step. They are off since they only estimate. Turn them on
     // to choose which designs to run. See journal/flow-tier.md.
-    /// How closely the network is followed
-    #[arg(long, value_enum, default_value_t)]
+    /// `packet` gives an exact result, and `flow` a quick estimate.json
+    #[arg(long, value_name = "TIER", value_enum, default_value_t)]
     pub fidelity: Fidelity,
 
     /// A what-if: start from the latest checkpoint of the run in DIR that the scenario's differences can't have
@@ -94,10 +94,8 @@ pub struct Run {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Fidelity {
-    /// Every packet is simulated, for an exact result
     #[default]
     Packet,
-    /// Flows share links fairly, for a quick estimate.json
     Flow,
 }
 

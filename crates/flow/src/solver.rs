@@ -351,3 +351,58 @@ pub fn rounded(end: Time, start: Time) -> Time {
     let grid = 1 << (((end - start).0 as f64 / PRECISION) as u64).max(1).ilog2();
     end.0.checked_add(grid / 2).map_or(Time::MAX, |time| Time(time & !(grid - 1)))
 }
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::Random;
+
+    use super::*;
+
+    /// A flow is max-min fair if it has its most, or if a resource is full on which no flow of its class has more, without
+    /// those of lower classes.
+    #[test]
+    fn rates_are_max_min_fair_as_flows_come_and_go() {
+        let (mut random, mut ended, mut limited) = (Random::new(1, 0), Vec::new(), 0);
+        let capacities = Vec::from_iter((0..12).map(|_| 1.0 + random.below(4) as f64));
+        let (mut solver, mut now) = (Solver::new(&capacities), Time::ZERO);
+        for _ in 0..3000 {
+            now = solver.next_time().min(now + Time(random.below(1_500_000)));
+            solver.take_ended(now, &mut ended);
+            if solver.flows.ids().len() < 20 {
+                let first = random.below(12) as u32;
+                let loads = (0..=random.below(3) as u32)
+                    .map(|nth| ((first + 5 * nth) % 12, 0.5 + random.below(3) as f32));
+                let (loads, most, class) =
+                    (loads.collect(), 0.1 + random.below(8) as f64 / 4.0, random.below(4) as u8 / 3);
+                solver.start(Rc::new(Demand { loads, bytes: 1e6, most, class }), 1.0, (), now);
+            }
+            solver.due = now;
+            solver.solve_if_due(now);
+            let flows = Vec::from_iter(solver.flows.ids().into_iter().map(|id| &solver.flows[id]));
+            let users = |resource: u32| {
+                let load = move |flow: &Flow<()>| {
+                    flow.demand.loads.iter().find(|it| it.0 == resource).map(|it| f64::from(it.1))
+                };
+                flows.iter().filter_map(move |&flow| Some((flow, load(flow)?)))
+            };
+            let fullness = |resource: u32, class: u8| {
+                let rates = users(resource)
+                    .filter(|(flow, _)| flow.demand.class >= class)
+                    .map(|(flow, load)| flow.rate * load);
+                rates.sum::<f64>() / capacities[resource as usize]
+            };
+            assert!((0..12).all(|resource| fullness(resource, 0) < 1.001));
+            for flow in flows.iter().filter(|flow| flow.rate < 0.999 * flow.demand.most) {
+                let class = flow.demand.class;
+                let is_bottleneck = |&(resource, _): &Load| {
+                    let mut rivals = users(resource).filter(|(other, _)| other.demand.class == class);
+                    fullness(resource, class) > 0.999
+                        && rivals.all(|(other, _)| other.rate < flow.rate + 0.001)
+                };
+                assert!(flow.demand.loads.iter().any(is_bottleneck));
+                limited += 1;
+            }
+        }
+        assert!(ended.len() > 500 && limited > 5000, "{} {limited}", ended.len());
+    }
+}
