@@ -31,6 +31,7 @@ Some things that the entries take for granted:
 
 ## Speed on one machine
 
+- [Where the main job's time goes](where-time-goes.md): each phase and its tail, beside the least time that the hardware could need.
 - [The first version that does the whole job](first-version.md): the figures that we started from.
 - [Narrow events](narrow-events.md): packets in 40 bytes and credits in 12, and why that alone was slower.
 - [The first work on speed](speed.md): caches, bytes and waiting, none of which helped the main job.
@@ -50,6 +51,7 @@ Some things that the entries take for granted:
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
+- [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
 - [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
@@ -165,6 +167,7 @@ Some things that the entries take for granted:
 - [The model's version 31](version-31.md): the same for 0.2.2.
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
+- [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
@@ -576,4 +579,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Of two GraphML defaults, the first won](bugs/graphml-defaults-that-disagree.md)
 - [The labels of a filtered frame became endpoints](bugs/labels-of-a-filtered-frame-became-endpoints.md)
 - [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
+- [The rows of long windows overran the memory limit](bugs/rows-of-long-windows-overran-the-memory-limit.md)
 - [A unit was dropped if its comment was worded otherwise](bugs/units-in-other-words-were-dropped.md)
