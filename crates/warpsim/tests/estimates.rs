@@ -26,6 +26,7 @@ const SITE: &str = "
 const CREDITS: &str = "router = { delay = '300ns', buffer = '128KiB' }
     routing = { kind = 'adaptive' }
     transport = {}";
+const FULL_TREE: &str = "topology = { kind = 'clos', children = [8, 4], parents = [1, 8] }";
 const NO_SERVERS: &str = "servers = {}";
 const PERMUTATION: &str =
     "traffic = [{ kind = 'permutation', arrivals = 'together', messages = 1, size = '4MiB' }]";
@@ -117,7 +118,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
             ],
         ),
         ("one job after another", &[NO_SERVERS, CREDITS, &two("after = 'a', start = '100us'")]),
-        ("a higher class", &[NO_SERVERS, CREDITS, &two("class = 1")]),
+        ("a higher class", &[NO_SERVERS, CREDITS, FULL_TREE, &two("class = 1")]),
         ("a small window", &[NO_SERVERS, CREDITS, PERMUTATION, "transport = { window = '8KiB' }"]),
     ];
     cases.into_iter().for_each(|(name, changes)| Design::new(changes).assert_within(12.0, name));

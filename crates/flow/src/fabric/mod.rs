@@ -106,9 +106,11 @@ impl<'a> Fabric<'a> {
         let latency = least + (most - least) * (size / f64::from(view.mtu)).min(1.0);
         let slowest =
             |time: f64, &(resource, load): &Load| time.max(f64::from(load) * self.resources.pace(resource));
-        let by_window = view.window(parcel.ends[0]).filter(|&window| window < parcel.size);
-        let by_window = by_window.map_or(0.0, |window| (least + most) * (size / window.0 as f64 - 1.0));
-        Leg { transfer: (size * loads[first..].iter().fold(0.0, slowest)).max(by_window), latency }
+        let pace = loads[first..].iter().fold(0.0, slowest);
+        // Each full window before the last takes a round trip.
+        let round_trip = least + most + pace * f64::from(view.mtu);
+        let windows = view.window(parcel.ends[0]).map_or(0.0, |window| size / window.0 as f64 - 1.0);
+        Leg { transfer: (size * pace).max(windows * round_trip), latency }
     }
 
     fn add_nics(&self, [from, to]: [EndpointId; 2], plane: u8, load: f32, loads: &mut Vec<Load>) {
