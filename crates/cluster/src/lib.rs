@@ -22,8 +22,8 @@ mod storage;
 mod trial;
 
 pub use authority::{
-    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_copied,
-    note_first_launch, remember_commit, remembered_in,
+    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
+    remember_commit, remembered_in,
 };
 pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, RunId};
 use warpsim_cluster::{
-    Folder, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, remembered_in, saved_name,
-    say_if_slow,
+    Folder, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, saved_name, say_if_slow,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, timeouts};
@@ -21,7 +20,7 @@ use super::forwarding::ForwardingNote;
 use super::gathered::Gathered;
 use super::holdings::Transfer;
 use super::logins::Logins;
-use super::machine_list::MachineList;
+use super::machine_list::{IN_STORE, MachineList};
 use super::protocol::{HostConfig, Query, encode};
 use super::recorder::Recorder;
 use crate::failure::{Failure, While};
@@ -64,7 +63,6 @@ pub(super) fn find_checkpoint(
     };
     let (mut former, (lock, is_alone)) = (MachineList::read(&start.records()), start.lock_as_launcher());
     if !moved_to.is_empty() {
-        former.take_if(|former| former.launcher != own.launcher);
         former.get_or_insert_with(|| own.clone()).follow(moved_to);
     }
     recorder.write_down(own.clone(), former.as_ref())?;
@@ -91,9 +89,11 @@ pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSign
     let mut gathered = Gathered::new(out, &settings.job);
     let found = gathered.inherit(true);
     let sees_all_hosts = Folder::has_all_hosts_of(out, &settings.job, floor);
+    let is_in_store = Folder::any_has_store(out, &settings.job, floor);
     drop(slow);
     let here = gathered.sound_time(found.as_ref());
-    if here < floor || !sees_all_hosts {
+    let has_files = here >= floor || is_in_store;
+    if !has_files || !sees_all_hosts {
         // Their later commit must not pass for a sign that this folder was removed.
         let last = Stores::of_run(out, &settings.job, None).ok().and_then(|all| all.last_commit().ok()?);
         admit_start(out, settings.options.until, last.map_or(floor, |last| last.time.max(floor)))?;
@@ -123,20 +123,12 @@ impl Start<'_> {
         (take(false).ok().flatten(), is_alone)
     }
 
-    /// Whether a run on this machine has committed to a store since the launcher's last commit.
-    fn has_gone_on_in_a_store(&self) -> bool {
+    /// What the machines are asked. Hosts that have the id of this `launcher` are to stop, and so are those under its etcd, if it
+    /// `has_started_all`.
+    fn query(&self, launcher: RunId, has_started_all: bool, floor: Time) -> Query {
         let name = saved_name(&self.settings.job);
-        let launchers = last_recorded(&directory::of_launcher(self.out), &name).unwrap_or(Time::MAX);
-        let folders = Folder::all(self.out).into_iter().flatten();
-        folders
-            .map(|(_, folder)| remembered_in(&folder, &name))
-            .any(|memory| memory.has(AuthorityKind::Store) && memory.committed() >= launchers)
-    }
-
-    /// What the machines of this launcher's run are asked.
-    fn query(&self, launcher: RunId, floor: Time) -> Query {
-        let name = saved_name(&self.settings.job);
-        let run = match LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd) {
+        let in_etcd = LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd);
+        let run = match in_etcd.filter(|_| has_started_all) {
             Some(run) => (AuthorityKind::Etcd, run),
             None => (AuthorityKind::Launcher(launcher), launcher),
         };
@@ -168,7 +160,7 @@ impl MachineList {
         self.add(moved_to.iter().cloned().zip((0..).map(HostId)));
         let is_news = self.machines.len() > known;
         if is_news {
-            (self.had_store, self.copies) = (false, self.copies.min(moved_to.len()));
+            self.copies = self.copies.min(moved_to.len());
         }
         is_news
     }
@@ -178,8 +170,8 @@ impl MachineList {
     fn recall(&mut self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
         let _notice =
             say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
-        if self.had_store || start.has_gone_on_in_a_store() {
-            return Recalled::default();
+        if Folder::any_has_store(start.out, &start.settings.job, floor) {
+            self.copies = IN_STORE;
         }
         let recalled = loop {
             let dropped = self.out_of_sight(start, here >= floor).len();
@@ -220,17 +212,17 @@ impl MachineList {
         (gathered, here): (&Gathered, Time),
         floor: Time,
     ) -> Option<Recalled> {
-        // A folder that has come from elsewhere has no id, so no command that it names is run.
-        let launcher =
-            LauncherId::read(start.out).map(|id| id.run).filter(|&id| Some(id) == self.launcher)?;
-        let template = start.template.or(self.template.as_deref())?;
+        let launcher = LauncherId::read(start.out)?.run;
+        // No command is run from a list that has come from elsewhere.
+        let is_own = self.launcher == Some(launcher);
+        let template = start.template.or(self.template.as_deref().filter(|_| is_own))?;
         if start.template.is_none() {
             display::warn("logging in to the machines of the run's last commit, as its last launch did");
         }
         let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
         let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
-        let mut logins = Logins::open(&fleet, machines, &start.query(launcher, floor));
-        let lacked = if here < floor { floor } else { Time::ZERO };
+        let mut logins = Logins::open(&fleet, machines, &start.query(launcher, is_own, floor));
+        let lacked = if here < floor && self.copies != IN_STORE { floor } else { Time::ZERO };
         let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
         let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
         let at_hand = here.max(collection.latest_on(listed));

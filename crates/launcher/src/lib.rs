@@ -80,8 +80,7 @@ use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{
-    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_copied, note_first_launch,
-    saved_name,
+    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
 };
 use warpsim_command::{
     arguments, claim, directory, display, failure, host, launched_hosts, overwrite, overwrite_order, partial,
@@ -200,9 +199,7 @@ fn launch_hosts(
     let mut config = host_config(&fleet, settings, out, id)?;
     if found.is_none() && !fleet.is_local() {
         let folder = directory::of_launcher(out);
-        let noted = note_copied(&folder, &saved_name(&config.settings.job));
-        let written = noted.and_then(|()| id.renew(out, "", Time::ZERO));
-        written.while_(format_args!("writing in {}", folder.display()))?;
+        id.renew(out, "", Time::ZERO).while_(format_args!("writing in {}", folder.display()))?;
     }
     let mut recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);

@@ -21,14 +21,14 @@ use super::protocol::HostConfig;
 
 /// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
 const FILE: &str = "machines.json";
+/// No number of machines has all copies of a file that is in a store.
+pub(super) const IN_STORE: usize = usize::MAX;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct MachineList {
-    /// The launcher's id. A copy of its folder has another, and must leave the original's hosts alone.
+    /// The id of the launcher that has written all of it, if one has. A copy of its folder has another.
     pub launcher: Option<RunId>,
-    /// Whether their commits went to a store, so that they have none of the files.
-    pub had_store: bool,
-    /// The fewest of them that may have all copies of a file.
+    /// The fewest of them that may have all copies of a file, or [`IN_STORE`].
     pub copies: usize,
     /// Each with a number of its own: that of one of its hosts, unless a later machine has taken it.
     pub machines: BTreeMap<String, HostId>,
@@ -45,8 +45,7 @@ impl MachineList {
         let machines = listed(&config.hosts, &config.edits);
         Self {
             launcher: config.launch.run,
-            had_store: config.settings.store.is_some(),
-            copies: machines.len().clamp(1, COPIES),
+            copies: config.settings.store.as_ref().map_or(machines.len().clamp(1, COPIES), |_| IN_STORE),
             machines,
             template: fleet.template().map(Vec::from),
             noted: BTreeSet::new(),
@@ -72,11 +71,11 @@ impl MachineList {
         }
     }
 
-    /// With those of an `earlier` list of the same launcher, any of which may have a later commit than it has recorded.
+    /// With those of an `earlier` list, any of which may have a later commit than this folder has recorded.
     pub fn after(mut self, earlier: Option<Self>) -> Self {
-        if let Some(earlier) = earlier.filter(|earlier| earlier.launcher == self.launcher) {
+        if let Some(earlier) = earlier {
+            self.launcher = self.launcher.filter(|&own| earlier.launcher == Some(own));
             self.add(earlier.machines);
-            self.had_store &= earlier.had_store;
             self.copies = self.copies.min(earlier.copies);
             self.template = self.template.or(earlier.template);
         }

@@ -17,7 +17,7 @@ use warpsim_run_folder::{fence, note_removal};
 use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
-use super::machine_list::{MachineFile, MachineList};
+use super::machine_list::{IN_STORE, MachineFile, MachineList};
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
 
@@ -54,7 +54,7 @@ pub(super) struct Recorder {
     /// The last commit in the hosts' folders on this disk, when it was opened. An earlier run on this machine may have
     /// announced it, though no host is here now.
     pub hosts_floor: Time,
-    /// What the folder remembered of a store or an etcd then, and where to send what it is to remember by the next commit.
+    /// What the folder remembered of its authority then, and where to send what it is to remember by the next commit.
     pub remembered: Memory,
     notes: mpsc::Sender<Note>,
     machines: MachineFile,
@@ -87,8 +87,7 @@ impl Recorder {
         let in_folders = Vec::from_iter(folders.iter().map(|(_, folder)| remembered_in(folder, &name)));
         let remembered = memory.memory().with_folders(&in_folders, synced);
         let ((notes, to_note), mut noted) = (mpsc::channel(), Vec::new());
-        let (out, has_other_authority) = (out.to_owned(), settings.can_be_overtaken());
-        let machines = MachineFile::new(folder.clone());
+        let (out, machines) = (out.to_owned(), MachineFile::new(folder.clone()));
         let (list, mut remained) = (machines.clone(), None);
         let mut record = move |(commit, remaining): &(Commit, Option<_>)| {
             // Only a launcher that starts makes the secret, so the folder has been removed since.
@@ -99,7 +98,7 @@ impl Recorder {
             runtime.block_on(store.record(commit)).map_err(|error| error.to_string())?;
             fence().map_err(|error| error.to_string())?;
             noted.extend(to_note.try_iter());
-            memory.update(&noted, has_other_authority).map_err(|error| error.to_string())?;
+            memory.update(&noted).map_err(|error| error.to_string())?;
             noted.clear();
             if let Some(news) = remaining.as_ref().filter(|_| *remaining != remained) {
                 list.strike_out(news).map_err(|error| error.to_string())?;
@@ -180,7 +179,9 @@ impl Recorder {
         let remaining = self.listed.clone().zip(members).map(|((additions, mut list), members)| {
             let listed = list.machines.len();
             list.add(members);
-            list.copies = if list.machines.len() > listed { 1 } else { list.copies };
+            if list.machines.len() > listed && list.copies != IN_STORE {
+                list.copies = 1;
+            }
             (additions, list)
         });
         self.commits.send((Commit::abridged(commit.checkpoint, commit.totals), remaining)).is_ok()

@@ -97,20 +97,20 @@ pub fn remembered_in(folder: &Path, job: &str) -> Memory {
 /// Marks what a host's folder remembers, if that is a copy which no host has used yet.
 fn marked_if_copied(mut memory: Memory, folder: &Path) -> Memory {
     if is_copy(folder) {
-        memory.note_copied();
+        memory.forget_machines();
     }
     memory
 }
 
-/// Has a folder remember that it came as a copy, since nothing else shows that once a host or a launcher has taken it over.
-pub fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
+/// Has a folder remember that it came as a copy, since nothing else shows that once a host has taken it over.
+pub(crate) fn note_copied(folder: &Path, job: &str) -> io::Result<()> {
     let mut contents = Contents::read(folder, job, drop);
-    contents.memory.note_copied();
+    contents.memory.forget_machines();
     if contents.memory.is_empty() { Ok(()) } else { contents.write(folder) }
 }
 
-/// What a launcher's folder remembers of a store or an etcd, in which other launchers may have committed more than its record has.
-/// It also remembers a commit, which shows the authorities that it has taken over from.
+/// What a launcher's folder remembers of the run's authority, as a host's does. That may be the folder itself, which a copy of it
+/// then lacks like any other start.
 pub struct LaunchersMemory {
     folder: PathBuf,
     contents: Contents,
@@ -128,11 +128,11 @@ impl LaunchersMemory {
         self.contents.memory.clone()
     }
 
-    /// Syncs it before a commit, with what the hosts have `noted` since the last. A run that has neither authority has taken over by now.
-    pub fn update(&mut self, noted: &[Note], has_other_authority: bool) -> io::Result<()> {
+    /// Syncs it before a commit, with what the hosts have `noted` since the last.
+    pub fn update(&mut self, noted: &[Note]) -> io::Result<()> {
         let mut next = self.contents.clone();
         noted.iter().for_each(|&note| next.memory.note(note));
-        next.memory = next.memory.for_launcher(has_other_authority);
+        next.memory.forget_machines();
         if next.memory != self.contents.memory {
             next.write(&self.folder)?;
             self.contents = next;
@@ -192,11 +192,7 @@ impl MemoryFile {
         let (launcher, announced) = (LauncherId::read(out), last_recorded(&Folder::of_launcher(out), job)?);
         config.launchers.extend(launcher.filter(|_| announced > Time::ZERO).map(|id| id.run));
         config.floor = config.floor.max(announced);
-        let mut launchers = Contents::read(&Folder::of_launcher(out), job, &notify).memory;
-        if launcher.is_none() {
-            launchers.note_copied();
-        }
-        config.memory.merge(&launchers);
+        config.memory.merge(&Contents::read(&Folder::of_launcher(out), job, &notify).memory);
         let folders = persist(|| Folder::all(out))
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let folder = Folder::of(out, config.me);
@@ -213,7 +209,7 @@ impl MemoryFile {
             match last_recorded(&folder, job) {
                 Err(error) if host != config.me && may_pass_over => {
                     notify(format!("{error}; it is passed over"));
-                    memory.note_copied();
+                    memory.forget_machines();
                 }
                 recorded => config.floor = config.floor.max(recorded?),
             }

@@ -11,7 +11,5 @@ pub(crate) use etcd::Etcd;
 pub(crate) use first_launch::refuse_latecomer;
 pub use first_launch::{admit_start, note_first_launch};
 pub use launcher_id::LauncherId;
-pub(crate) use memory::{FILE, MemoryFile, remembered_alone};
-pub use memory::{
-    LaunchersMemory, last_recorded, may_lack_a_commit, note_copied, remember_commit, remembered_in,
-};
+pub(crate) use memory::{FILE, MemoryFile, note_copied, remembered_alone};
+pub use memory::{LaunchersMemory, last_recorded, may_lack_a_commit, remember_commit, remembered_in};

@@ -4,7 +4,6 @@
 //! machine          the name of the machine that last used it
 //! <job>-<build>/   checkpoints, under a name that keeps another scenario's or build's from being loaded
 //!   completion     how the run ended, if this host was not given its files
-//!   disk         its disk's serial number, by which a clone of that knows that it is one
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store

@@ -27,6 +27,7 @@ pub(crate) async fn serve(
     let (mut is_complete, mut run) = (false, RunId::default());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
+    let mut former_folders = None;
     let notice = |error: Error| context.notice(error);
     let (mut again, mut tries, mut could_prune) = (None, 0, true);
     while let Some((action, is_shared)) = if again.is_some() { again.take() } else { actions.recv().await } {
@@ -97,6 +98,13 @@ pub(crate) async fn serve(
             }
             (Action::Prune(retention), _) => {
                 let pruned = prune(context, store.zip(plan.as_deref()), &retention).await;
+                if retention.committed.is_some() && !context.settings.keeps_checkpoints {
+                    let found = match former_folders.take() {
+                        Some(found) => found,
+                        None => idle_folders::FormerFolders::find(context).await,
+                    };
+                    former_folders.insert(found).prune(context, &retention).await;
+                }
                 if std::mem::replace(&mut could_prune, pruned.is_ok())
                     && let Err(error) = pruned
                 {

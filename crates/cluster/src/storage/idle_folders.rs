@@ -3,6 +3,7 @@
 
 use std::path::PathBuf;
 
+use warpsim_catalog::Retention;
 use warpsim_recovery::Plan;
 use warpsim_run_folder::Lock;
 use warpsim_store::{Store, own};
@@ -10,6 +11,34 @@ use warpsim_store::{Store, own};
 use crate::context::{Context, offload};
 use crate::run_folder::folder::STORE_LEVELS;
 use crate::{Folder, LOCK, saved_name};
+
+/// The folders whose files a host has [taken over](Folder::store) under another number. No host would prune them otherwise.
+pub(crate) struct FormerFolders(Vec<PathBuf>);
+
+impl FormerFolders {
+    pub async fn find(context: &Context) -> Self {
+        let out = context.settings.out.clone();
+        let folders = move || Folder::all(&out).into_iter().flatten().map(|(_, folder)| folder);
+        Self(offload(move || folders().filter(|it| Folder::last_machine(it).is_none()).collect()).await)
+    }
+
+    /// Prunes them like this host's own, until they are empty or have a host again.
+    pub async fn prune(&mut self, context: &Context, retention: &Retention) {
+        for folder in std::mem::take(&mut self.0) {
+            let (path, job) = (folder.clone(), saved_name(&context.settings.job));
+            let open = move || {
+                own::require(&path, STORE_LEVELS).ok().filter(|()| Folder::last_machine(&path).is_none())?;
+                Store::existing(&path.join(job)).ok()
+            };
+            if let Some(store) = offload(open).await
+                && store.prune(retention).await.is_ok()
+                && store.checkpoint_files().await.is_ok_and(|left| !left.is_empty())
+            {
+                self.0.push(folder);
+            }
+        }
+    }
+}
 
 /// Gives this host links to their files, for a plan that lacks its last checkpoint. Returns whether it has gained any part of a
 /// later one than the plan begins with.

@@ -91,8 +91,11 @@ pub(crate) async fn write(
     call: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Failure> {
     let task = format!("write {}", store.name_of(file.id()));
+    // A host that has just woken may have lost its folder to another run.
+    let call = async { if context.keeps_folder().await { Some(call.await) } else { None } };
     let written = hangs::limit(context, &task, file.bytes().len() as u64, call).await;
-    context.check_write(written.map_err(|hung| hung.blame(context))?)
+    let written = written.map_err(|hung| hung.blame(context))?;
+    context.check_write(written.ok_or_else(|| Failure::Transient("it has lost its folder".into()))?)
 }
 
 /// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one

@@ -96,19 +96,8 @@ impl Memory {
         all
     }
 
-    /// Notes that the folder is a copy. It may be of any age, so it does not answer for the machine that it came from.
-    pub fn note_copied(&mut self) {
-        self.forget_machines();
-    }
-
-    /// Leaves what a launcher's folder keeps: the commit, and the runs if it `has_other_authority` than that folder.
-    pub fn for_launcher(mut self, has_other_authority: bool) -> Self {
-        self.runs.retain(|_| has_other_authority);
-        self.forget_machines();
-        self
-    }
-
-    fn forget_machines(&mut self) {
+    /// A folder that is a copy, or a launcher's, answers for no host's machine.
+    pub fn forget_machines(&mut self) {
         self.runs.iter_mut().for_each(|run| run.machines.clear());
     }
 

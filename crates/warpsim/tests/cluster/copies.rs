@@ -5,7 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::files::{checkpoint_files_in, pieces_in, records_in, whole};
-use crate::site::Site;
+use crate::floors::kill_launch;
+use crate::launcher::launch_on_own_disks;
+use crate::membership::list;
+use crate::site::{Site, has_root};
 use crate::wiring::Wiring;
 
 const HOSTS: usize = 5;
@@ -76,4 +79,25 @@ fn epochs_that_each_live_for_one_commit_fill_no_disk() {
     let files = whole(checkpoint_files_in(&site.disk(0)));
     let checkpoints = BTreeSet::from_iter(files.iter().map(|name| &name[..20]));
     assert!(checkpoints.len() <= 4, "{checkpoints:?}");
+}
+
+#[test]
+fn a_machine_that_gets_another_line_keeps_no_checkpoint_of_its_former_one() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    for machines in [0..3, 1..4] {
+        list(&site, machines.clone());
+        launch_on_own_disks(&mut site);
+        site.await_commit();
+        if machines.start == 0 {
+            kill_launch(&mut site);
+        }
+    }
+    let former = site.path(&format!("disk-of-{}/hosts/1", site.wiring.address(1)));
+    assert!(!records_in(&former).is_empty());
+    site.wait_until("they are pruned", |_| checkpoint_files_in(&former).is_empty().then_some(()));
+    site.finish();
+    assert!(!site.has_recomputed());
 }

@@ -279,6 +279,80 @@ fn an_old_launcher_waits_for_the_later_machines_though_it_gains_a_store() {
     site.finish();
 }
 
+/// Launches the run on each of these lists of machines in turn, with these flags. The launcher's folder is then put back from a copy
+/// that was made after the first.
+fn put_back_after(launches: &[(std::ops::Range<usize>, &str)]) -> Site {
+    let mut site = Site::new(Wiring::loopback(9));
+    let (out, old) = (site.disk(0), site.path("old"));
+    for (machines, flags) in launches {
+        list(&site, machines.clone());
+        site.flags = flags.replace("STORE", site.path("store").to_str().unwrap());
+        launch_on_own_disks(&mut site);
+        (0..2).for_each(|_| site.await_commit());
+        cut_power_of_launch(&mut site);
+        shell(&format!("test -e {old:?} || cp -a {out:?} {old:?}"));
+    }
+    shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
+    site
+}
+
+#[test]
+fn a_copy_from_before_a_move_names_no_time_until_it_takes_over_and_then_none_that_its_machines_have_passed() {
+    if !has_root() {
+        return;
+    }
+    let mut site = put_back_after(&[(0..3, ""), (3..6, "")]);
+    let earlier = site.lines().len();
+    let is_silent = |site: &Site| site.lines()[earlier..].iter().all(|(_, line)| !line["time_ps"].is_u64());
+    let starts: [(&str, fn(&mut Site)); 3] = [
+        ("no commit is announced", |site| site.run(&["--sequential", "--until", "1us"])),
+        ("is found again", |site| site.run(&["--workers", "1"])),
+        ("is found again", launch_on_own_disks),
+    ];
+    list(&site, 6..9);
+    for (words, start) in starts {
+        let said = site.stderr().len();
+        start(&mut site);
+        site.wait_until("it says why it is silent", |site| {
+            assert!(is_silent(site), "it has named a time");
+            site.stderr()[said..].contains(words).then_some(())
+        });
+        if words.starts_with("no commit") {
+            assert_eq!(site.await_exit(0), Some(0));
+        } else {
+            cut_power_of_launch(&mut site);
+        }
+        assert!(is_silent(&site), "it has named a time");
+    }
+    site.flags = "--take-over".into();
+    assert_no_line_goes_back(&mut site, launch_on_own_disks);
+    site.finish();
+}
+
+#[test]
+fn a_folder_from_before_the_run_lost_its_store_follows_the_run_to_its_later_machines() {
+    if !has_root() {
+        return;
+    }
+    let mut site = put_back_after(&[(0..3, "--store STORE"), (3..6, "--take-over")]);
+    list(&site, 0..3);
+    site.flags = format!("--store {}", site.path("store").display());
+    assert_no_line_goes_back(&mut site, launch_on_own_disks);
+    site.finish();
+}
+
+#[test]
+fn a_folder_from_before_the_run_gained_its_store_follows_the_run_to_its_later_machines() {
+    if !has_root() {
+        return;
+    }
+    let mut site = put_back_after(&[(0..3, ""), (0..3, "--store STORE"), (3..6, "--store STORE")]);
+    list(&site, 6..9);
+    site.flags = "--take-over".into();
+    assert_no_line_goes_back(&mut site, launch_on_own_disks);
+    site.finish();
+}
+
 /// Has the logins to these machines fail while the shell's `condition` holds.
 fn refuse_logins(site: &Site, machines: &[usize], condition: &str) {
     let names = Vec::from_iter(machines.iter().map(|&machine| site.wiring.address(machine))).join("|");

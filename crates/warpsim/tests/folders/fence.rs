@@ -29,7 +29,8 @@ fn start(desk: &Desk, words: &[&str], arguments: &str) -> Running {
 
 fn saved(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = desk.files("out");
-    let is_saved = |path: &PathBuf| path.iter().any(|step| step == "commits" || step == "tables");
+    let parts = ["checkpoints", "commits", "rows", "tables"];
+    let is_saved = |path: &PathBuf| path.iter().any(|step| parts.iter().any(|&part| step == part));
     files.retain(|path, _| is_saved(path) || path.extension().is_some_and(|kind| kind == "json"));
     files
 }
