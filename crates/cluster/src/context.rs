@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -180,6 +180,10 @@ impl Context {
             .await
             .map_err(|lost| self.raise(Event::Fatal(Error::of_lost_folder(lost))))
             .is_ok()
+    }
+
+    pub fn unreachable_holders(&self) -> MutexGuard<'_, BTreeSet<HostId>> {
+        self.unreachable_holders.lock().expect("nothing panics while it is locked")
     }
 
     /// A write that fails stops this host, unless its folder was merely wiped under it.

@@ -18,6 +18,13 @@ pub enum FileId {
     Piece(PieceId),
 }
 
+impl FileId {
+    /// The piece that it is, if any.
+    pub fn piece(self) -> Option<PieceId> {
+        if let Self::Piece(id) = self { Some(id) } else { None }
+    }
+}
+
 /// Any file of a store that has a checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Entry {

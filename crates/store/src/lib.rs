@@ -3,6 +3,7 @@
 //! ```text
 //! checkpoints/<time>-<epoch>-<rank>-<of>-<first>-<end>      a checkpoint file: the state of one host's LPs
 //! rows/<epoch>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
+//! rows/pack-<hash>                                          many small pieces, on a host's disk
 //! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
 //! kept/<epoch>                                              says that this epoch's checkpoints are never pruned
 //! kept/<time>-<epoch>                                       which files of such a checkpoint were here, for `verify`
@@ -14,7 +15,7 @@
 //! ```
 //!
 //! Every file is checksummed, and has its name only once it is synced. None changes, except `holdings`, and that a pruned checkpoint's
-//! record may be [abridged](Store::prune). There is no index to go stale: a listing says all there is to know.
+//! record may be [abridged](Store::prune). There is no index to go stale: a listing and the packs' headers say all there is to know.
 
 #[cfg(feature = "s3")]
 mod bucket;
@@ -37,4 +38,4 @@ pub use error::{DISK_IS_FULL, Error};
 pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};
 pub use shared::SharedStore;
-pub use store::Store;
+pub use store::{Merging, PIECES_IN_A_PACK, Store};

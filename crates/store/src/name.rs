@@ -9,6 +9,7 @@ use crate::{Entry, FileId};
 pub const CHECKPOINTS: &str = "checkpoints";
 pub const COMMITS: &str = "commits";
 pub const ROWS: &str = "rows";
+const PACK: &str = "pack-";
 pub const KEPT: &str = "kept";
 pub const EPOCHS: &str = "epochs";
 pub const ANNOUNCED: &str = "announced";
@@ -44,6 +45,16 @@ fn of_checkpoint_file(CheckpointFileId { checkpoint, rank, of, first_lp, end_lp 
 
 fn of_piece(PieceId { epoch, rank, index }: PieceId) -> Path {
     Path::from_iter([ROWS, &format!("{}-{rank}-{index}", epoch.0)])
+}
+
+pub fn of_pack(header: blake3::Hash) -> Path {
+    Path::from_iter([ROWS, &format!("{PACK}{}", &header.to_hex()[..32])])
+}
+
+/// A file that is being written has more in its name.
+pub fn is_pack(path: &Path) -> bool {
+    let hash = path.filename().and_then(|name| name.strip_prefix(PACK));
+    hash.is_some_and(|hash| hash.bytes().all(|digit| digit.is_ascii_hexdigit()))
 }
 
 pub fn of_mark(part: &str, epoch: EpochId) -> Path {

@@ -20,6 +20,9 @@ impl Store {
     /// not, only reading it in the usual way says why.
     pub async fn is_intact(&self, entry: Entry) -> bool {
         let Some(folder) = &self.folder else { return self.check(entry).await.is_ok() };
+        if let Entry::File(FileId::Piece(id)) = entry {
+            self.forget_packs_with(id).await;
+        }
         let (path, trailer) = (folder.join(name::of_entry(entry).as_ref()), self.trailer.clone());
         matches!(tokio::task::spawn_blocking(move || reread(&path, entry, &trailer)).await, Ok(Ok(true)))
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointId, EpochId};
+use warpsim_catalog::{CheckpointId, EpochId, PieceId};
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::FileId;
 use warpsim_transport::{Channel, PeerConnection};
@@ -19,6 +19,8 @@ pub(crate) enum Request {
     Put(FileId),
     /// Send me this file, or only its shards of these LPs.
     Get(FileId, Option<Vec<Range<u32>>>),
+    /// Send me as many of these as are [small](warpsim_store::Store::small_pieces), at once.
+    GetPieces(Vec<PieceId>),
     /// Read this file from the shared store, since I can't.
     Check(FileId),
     /// Here is the result of my workers.

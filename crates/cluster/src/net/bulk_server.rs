@@ -11,7 +11,7 @@ use warpsim_transport::PeerConnection;
 use crate::context::{Context, Event, named, offload};
 use crate::net::bulk::Request;
 use crate::publishing::transfer;
-use crate::storage::{hangs, record_transfer, replication};
+use crate::storage::{hangs, packs, record_transfer, replication};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerConnection) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
@@ -46,6 +46,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerCon
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
                 excerpt.await.map(|file| Some(file.bytes().clone())).map_err(|error| garbled(&error))
             }
+            Request::GetPieces(ids) => Ok(Some(packs::encode(&context.disk.small_pieces(&ids).await).into())),
             Request::Check(id) => match &context.shared {
                 Some(shared) => replication::get(&context, shared, id).await.map(|_| None),
                 None => Ok(None),

@@ -286,6 +286,9 @@ impl Folder {
             {
                 forget_claims_if_copied(folder, job, &on_copy).map_err(unusable)?;
                 let theirs = folder.join(job);
+                if idle.is_enforced {
+                    Store::remove_partial_files(&theirs);
+                }
                 match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
                     (_, Some(_)) if Store::link_files(&theirs, &mine).is_ok() => {}

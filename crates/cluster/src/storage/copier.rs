@@ -12,7 +12,7 @@ use warpsim_recovery::{Batch, Failure, Files, HostId, Input, Plan, Purpose, Tran
 use warpsim_store::FileId;
 
 use crate::context::Context;
-use crate::storage::{hangs, record_transfer, replication, spare_pieces};
+use crate::storage::{hangs, packs, record_transfer, replication, spare_pieces};
 
 /// How many pieces are copied at once. Each spends most of its time waiting for a sync.
 const PIECES_AT_ONCE: usize = 8;
@@ -51,12 +51,25 @@ async fn copy_all(context: Arc<Context>, plan: Arc<Plan>, batch: Batch) {
     if !context.keeps_folder().await {
         return;
     }
+    let mut packed = BTreeSet::new();
+    if matches!(purpose, Purpose::Rows | Purpose::Kept) {
+        let rows = transfers.iter().filter_map(|transfer| match transfer.files {
+            Files::Rows(range) => Some((range, &transfer.from[..])),
+            Files::Checkpoint(_) => None,
+        });
+        match packs::copy(context, plan, rows.collect()).await {
+            Ok(copied) => packed = copied,
+            Err(failure) => return context.tell(Input::Failed(epoch, failure)),
+        }
+    }
     let (mut files, mut pieces, mut failed) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (place, Transfer { files: which, from }) in transfers.iter().enumerate() {
         let copy = move |id| async move { (place, copy(context, plan, purpose, id, from).await) };
         match *which {
             Files::Checkpoint(id) => files.push(copy(FileId::Checkpoint(id))),
-            Files::Rows(range) => pieces.extend(range.ids().map(FileId::Piece).map(copy)),
+            Files::Rows(range) => {
+                pieces.extend(range.ids().map(FileId::Piece).filter(|id| !packed.contains(id)).map(copy))
+            }
         }
     }
     let files = stream::iter(files).buffer_unordered(CHECKPOINT_FILES_AT_ONCE).boxed();

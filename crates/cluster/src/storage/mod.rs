@@ -7,6 +7,7 @@ pub(crate) mod former_ids;
 pub(crate) mod hangs;
 pub(crate) mod idle_folders;
 pub(crate) mod other_names;
+pub(crate) mod packs;
 pub(crate) mod recent_reads;
 pub(crate) mod record_transfer;
 pub(crate) mod replication;

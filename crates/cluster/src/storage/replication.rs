@@ -90,10 +90,18 @@ pub(crate) async fn write(
     file: &DataFile,
     call: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Failure> {
-    let task = format!("write {}", store.name_of(file.id()));
+    write_bytes(context, (&store.name_of(file.id()), file.bytes().len()), call).await
+}
+
+/// Likewise for any file, given its name and its size.
+pub(crate) async fn write_bytes(
+    context: &Context,
+    (name, bytes): (&str, usize),
+    call: impl Future<Output = Result<(), Error>>,
+) -> Result<(), Failure> {
     // A host that has just woken may have lost its folder to another run.
     let call = async { if context.keeps_folder().await { Some(call.await) } else { None } };
-    let written = hangs::limit(context, &task, file.bytes().len() as u64, call).await;
+    let written = hangs::limit(context, &format!("write {name}"), bytes as u64, call).await;
     let written = written.map_err(|hung| hung.blame(context))?;
     context.check_write(written.ok_or_else(|| Failure::Transient("it has lost its folder".into()))?)
 }
@@ -153,7 +161,7 @@ pub(crate) async fn fetch(
     if is_here && !is_suspect {
         file = get_own(context, id, lps.is_some()).await;
     }
-    let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
+    let unreachable = || context.unreachable_holders();
     let mut others = Vec::from_iter(holders.iter().copied().filter(|&holder| holder != context.me));
     // Each host begins with another holder, so that they share the sending.
     let first = context.me.index().checked_rem(others.len()).unwrap_or(0);

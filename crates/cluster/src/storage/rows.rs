@@ -7,6 +7,7 @@
 //!
 //! Each stage waits for the next, so a slow disk slows the workers and does not fill memory.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,7 +22,7 @@ use warpsim_store::{DataFile, FileId};
 
 use crate::context::{Context, offload};
 use crate::storage::replication::{self, FETCHES};
-use crate::storage::{hangs, spare_pieces};
+use crate::storage::{hangs, packs, spare_pieces};
 
 /// The leader holds the rows that come with the hosts' results in memory, packed. They have at most this many cells.
 const CELLS_WITH_RESULTS: usize = 64 << 20;
@@ -113,15 +114,28 @@ pub(crate) async fn gather(
     };
     let started = hangs::limit(context, &task, last_bytes, offload(start)).await;
     let mut sorter = started.map_err(|hung| hung.blame(context))?.map_err(fatal)?;
+    let add = async |mut sorter: Sorter, pieces: Vec<DataFile>| {
+        let bytes = pieces.iter().map(|piece| piece.bytes().len() as u64).sum();
+        let add_all = move || {
+            let add = |piece: &DataFile| sorter.add_piece(piece.rows().map_err(io::Error::other)?);
+            pieces.iter().try_for_each(add).map(|()| sorter)
+        };
+        let added = hangs::limit(context, &task, bytes, offload(add_all)).await;
+        added.map_err(|hung| hung.blame(context))?.map_err(fatal)
+    };
+    let wanted = Vec::from_iter(stored.iter().map(|(range, holders)| (*range, &holders[..])));
+    let (mut small, mut added) = (packs::fetch(context, plan, &wanted), BTreeSet::new());
+    while let Some(pieces) = small.next().await {
+        added.extend(pieces.iter().map(DataFile::id));
+        sorter = add(sorter, pieces).await?;
+    }
     let fetches = Vec::from_iter(stored.iter().flat_map(|(range, holders)| {
-        range.ids().map(|id| replication::fetch(context, plan, FileId::Piece(id), holders, None))
+        let rest = range.ids().map(FileId::Piece).filter(|id| !added.contains(id));
+        rest.map(|id| replication::fetch(context, plan, id, holders, None))
     }));
     let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
     while let Some(piece) = pieces.try_next().await? {
-        let bytes = piece.bytes().len() as u64;
-        let add = move || sorter.add_piece(piece.rows().map_err(io::Error::other)?).map(|()| sorter);
-        let added = hangs::limit(context, &task, bytes, offload(add)).await;
-        sorter = added.map_err(|hung| hung.blame(context))?.map_err(fatal)?;
+        sorter = add(sorter, vec![piece]).await?;
     }
     Ok(sorter)
 }

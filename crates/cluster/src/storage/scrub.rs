@@ -15,7 +15,7 @@ use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 use crate::context::{Context, offload};
 use crate::net::bulk::{self, Request};
 use crate::storage::shared_store::persist;
-use crate::storage::{hangs, record_transfer, replication};
+use crate::storage::{hangs, packs, record_transfer, replication};
 
 /// How much is read at most, once the head start is over.
 const BYTES_A_SECOND: f64 = (8 << 20) as f64;
@@ -48,7 +48,7 @@ pub(crate) async fn await_head_start(context: &Context) {
 
 /// Works for as long as the host does.
 pub(crate) async fn run(context: Arc<Context>) {
-    tokio::join!(scrub_disk(&context), scrub_shared_store(&context));
+    tokio::join!(scrub_disk(&context), scrub_shared_store(&context), packs::merge(&context));
 }
 
 /// Checkpoint files are left out. They have no other copy, and each commit replaces them.

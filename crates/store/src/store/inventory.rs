@@ -25,8 +25,7 @@ impl Store {
 
     /// The pieces that are here.
     pub async fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
-        let pieces = self.list(name::ROWS, name::to_piece).await?;
-        Ok(self.usable(pieces, FileId::Piece))
+        Ok(self.usable(self.list_pieces().await?, FileId::Piece))
     }
 
     pub(super) fn usable<T: Copy + Ord>(&self, mut listed: BTreeSet<T>, id: fn(T) -> FileId) -> BTreeSet<T> {
@@ -145,7 +144,15 @@ impl Store {
     pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) -> Result<(), Error> {
         let files = BTreeSet::from_iter(files);
         lock(&self.expected_files).retain(|&file| !files.contains(&FileId::Checkpoint(file)));
-        let paths: Vec<_> = files.into_iter().map(|id| Ok(name::of_file(id))).collect();
+        let mut removed = self.remove_files(files.iter().copied()).await;
+        for id in files.into_iter().filter_map(FileId::piece) {
+            removed = removed.and(self.remove_packed(id).await);
+        }
+        removed
+    }
+
+    pub(super) async fn remove_files(&self, files: impl Iterator<Item = FileId>) -> Result<(), Error> {
+        let paths: Vec<_> = files.map(|id| Ok(name::of_file(id))).collect();
         let outcomes: Vec<_> = self.objects.delete_stream(stream::iter(paths).boxed()).collect().await;
         outcomes.into_iter().try_for_each(|outcome| match outcome {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),

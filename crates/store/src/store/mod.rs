@@ -5,6 +5,7 @@ mod inventory;
 mod local;
 mod marks;
 mod objects;
+mod packs;
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
@@ -17,6 +18,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
+pub use packs::{Merging, PIECES_IN_A_PACK};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId};
 use warpsim_model::Time;
 
@@ -50,6 +52,7 @@ pub struct Store {
     /// The files that are left out of listings, until they are written again.
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
+    packs: Arc<Mutex<packs::Packs>>,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ impl Store {
             written: Arc::default(),
             passed_over: Arc::default(),
             records: Arc::default(),
+            packs: Arc::default(),
         }
     }
 
@@ -227,7 +231,13 @@ impl Store {
 
     /// Reads a file.
     pub async fn get(&self, id: FileId) -> Result<DataFile, Error> {
-        let (path, bytes) = (name::of_file(id), self.read(&name::of_file(id), Ok).await?);
+        let path = name::of_file(id);
+        let bytes = match (self.read(&path, Ok).await, id) {
+            (Err(missing @ Error::Missing(_)), FileId::Piece(id)) => {
+                return self.get_packed(id, missing).await;
+            }
+            (read, _) => read?,
+        };
         // The checksum of a large file would hold up the heartbeats that share this thread.
         match tokio::task::spawn_blocking(move || DataFile::check(id, bytes)).await {
             Ok(checked) => checked.map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place))),
