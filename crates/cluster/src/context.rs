@@ -126,6 +126,8 @@ pub(crate) struct Context {
     pub shared: Option<Store>,
     pub all_runs: Option<SharedStore>,
     pub store_health: StoreHealth,
+    /// See [`Node::crowding`](warpsim_recovery::Node::crowding).
+    pub crowding: AtomicU32,
     pub hangs: Hangs,
     pub scrub: Scrub,
     /// A lone host has none.

@@ -1,5 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use tokio::task::JoinHandle;
 use warpsim_catalog::CheckpointId;
 use warpsim_engine::Scaling;
 use warpsim_model::Time;
+use warpsim_recovery::timeouts::TICK;
 use warpsim_recovery::{Action, Announcement, Ending, Input, Node, RosterVersion, timeouts};
 use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
@@ -29,8 +31,6 @@ use crate::{
 };
 use crate::{admit_start, processor_time};
 
-/// The longest time between two inputs.
-const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -146,13 +146,11 @@ impl Host {
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
         let scrubber = context.spawn(scrub::run(context.clone()));
-        let meter = context.spawn(processor_time::report(context.clone()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
         let Supervisor { epoch, copier, disk_queue, peers, .. } = supervisor;
         probe.abort();
         scrubber.abort();
-        meter.abort();
         drop((epoch, copier, disk_queue));
         peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
@@ -204,6 +202,7 @@ impl Host {
             shared,
             all_runs,
             store_health,
+            crowding: 1.into(),
             hangs: Default::default(),
             scrub: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
@@ -255,12 +254,18 @@ impl Supervisor {
     fn supervise(&mut self, inbox: &mpsc::Receiver<Event>) -> Result<Ending, Error> {
         let (born, mut looked, mut input) = (Instant::now(), Instant::now(), Input::Tick);
         let mut look: Option<JoinHandle<()>> = None;
+        let mut meter = processor_time::Meter::of_this_thread();
         let tick =
             self.host.settings.checkpoint_every.map_or(TICK, |every| (every / 4).clamp(TICK / 20, TICK));
         loop {
             let now = Instant::now();
+            // This comes first, so that the time for which it has just waited is not held against others.
+            if let Some(reading) = meter.read(now - born, &self.context) {
+                self.node.handle(now - born, reading);
+            }
             self.forecast(now - born);
             self.node.handle(now - born, input);
+            self.context.crowding.store(self.node.crowding(), Relaxed);
             self.collector.launch = now.checked_sub(self.node.age());
             while let Some(action) = self.node.poll_action() {
                 if let Action::Exit = action {
@@ -285,7 +290,7 @@ impl Supervisor {
                     self.host.place.completion.clone(),
                 ));
             }
-            input = match inbox.recv_timeout(tick) {
+            input = match inbox.recv_timeout(self.node.may_sleep().unwrap_or(tick)) {
                 // It has nothing to offer the others, so it leaves without a word to them.
                 Ok(Event::OverAndChanged) if self.ending.is_none() => {
                     return Ok(Ending::Published(Vec::new()));

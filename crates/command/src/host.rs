@@ -13,7 +13,7 @@ use warpsim_cluster::{
     cannot_hand_on, refuse_removed_run, saved_name,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_run_folder::Publication;
 use warpsim_runtime::{Job, Simulation, explain_refusal};
 use warpsim_store::{Store, own};
@@ -318,6 +318,12 @@ pub fn serve(
     });
     let confirm_claim = Arc::new(move || Ok(to_confirm.confirm()?));
     let (status_events, to_show) = mpsc::channel();
+    // A launcher's host has a thread that waits for signals. Among many others, all takes longer anyway.
+    let hosts = place.cluster.as_ref().map_or(1, |(hosts, _)| hosts.0.len());
+    let idle = match place.launch.filter(|_| place.guest.is_none()) {
+        Some(_) => Duration::MAX,
+        None => TICK.max(timeouts::heartbeat(hosts) / 10),
+    };
     let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
     let stop_handle = Arc::new(OnceLock::<StopHandle>::new());
     let to_stop = stop_handle.clone();
@@ -326,9 +332,9 @@ pub fn serve(
     std::thread::scope(|scope| {
         let running = std::thread::Builder::new().spawn_scoped(scope, run);
         let running = running.map_err(|error| Error::other(explain_refusal(error)))?;
-        let mut wait = TICK;
+        let mut wait = idle;
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(wait) {
-            wait = if heard.is_ok() { Duration::ZERO } else { TICK };
+            wait = if heard.is_ok() { Duration::ZERO } else { idle };
             let Some(stop_handle) = stop_handle.get() else { continue };
             let (event, deadline) = heard.ok().unzip();
             let status = event.as_ref().map(|event| &event.status);

@@ -6,12 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
+use signal_hook::consts::{SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
 use warpsim_cluster::StopHandle;
 
 use super::protocol::HostMessage;
 use super::subscribers::Subscribers;
-use crate::failure::Failure;
-use crate::host::TICK;
+use crate::failure::{Failure, While};
 use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignals};
 
 /// How long the launcher gets to answer that the whole run is stopping.
@@ -32,8 +33,9 @@ impl GracePeriod {
     /// Catches the signals. A thread of its own follows them, so that they also end a host that is stuck in starting.
     pub fn watch(launchers: Arc<Subscribers>) -> Result<Arc<Self>, Failure> {
         let (signals, period) = (StopSignals::catch()?, Arc::<Self>::default());
-        let watched = period.clone();
-        thread::spawn(move || watched.follow(&signals, &launchers));
+        let (watched, arrivals) =
+            (period.clone(), Signals::new([SIGUSR1, SIGTERM]).while_("catching signals")?);
+        thread::spawn(move || watched.follow(&signals, arrivals, &launchers));
         Ok(period)
     }
 
@@ -53,11 +55,11 @@ impl GracePeriod {
     }
 
     /// Begins the period when a signal comes, and ends the process when the period is over.
-    fn follow(&self, signals: &StopSignals, launchers: &Subscribers) {
+    fn follow(&self, signals: &StopSignals, mut arrivals: Signals, launchers: &Subscribers) {
         let signal = loop {
             match signals.strongest() {
                 Some(signal) => break signal,
-                None => thread::sleep(TICK),
+                None => arrivals.wait().for_each(drop),
             }
         };
         // The checkpoint is begun without asking, since the launcher may have been killed already.

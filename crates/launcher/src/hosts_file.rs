@@ -75,7 +75,8 @@ impl HostsFile {
         }
         let name = self.path.display();
         Some(match self.read(&config.hosts) {
-            Ok(listed) => {
+            Ok(mut listed) => {
+                listed.keep_apart(&config.run_secret);
                 let notice = format!("{name} now lists {} hosts", listed.0.len());
                 let _notice = crate::host::say_if_lookups_are_slow();
                 config.hosts.rename_as_in(&listed);

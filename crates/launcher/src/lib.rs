@@ -292,9 +292,11 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
     let name = launch_secret.public_name();
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
     let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();
+    let mut hosts = fleet.hosts.clone();
+    hosts.keep_apart(&secret);
     Ok(HostConfig {
         settings,
-        hosts: fleet.hosts.clone(),
+        hosts,
         edits: Default::default(),
         gathered: None,
         memory: Default::default(),

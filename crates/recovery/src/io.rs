@@ -50,8 +50,13 @@ pub enum Input {
     Load(EpochId, Arc<Load>),
     /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
     Starved(EpochId, Option<Duration>),
-    /// The processor time that this host and its children have used, without that of the workers that are running.
-    Used(Duration),
+    /// How this host has fared for processor time.
+    ProcessorTime {
+        /// What it and its children have used, without the workers that are running.
+        used: Duration,
+        /// How long its protocol has waited for a core since the last such input.
+        waited: Duration,
+    },
     /// The workers have taken a checkpoint, and this host begins to store its file, which has this many bytes of state.
     Storing(CheckpointId, u64),
     /// That replica has synced the file. With no replicas, this host names itself.

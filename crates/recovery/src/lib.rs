@@ -14,6 +14,7 @@ mod announcement;
 mod authority;
 mod config;
 mod context;
+mod crowding;
 mod failure_rate;
 mod host_names;
 mod io;

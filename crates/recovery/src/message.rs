@@ -28,6 +28,8 @@ pub struct Message {
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
     pub(crate) times: LeaseTimes,
+    /// The level of its [crowding](crate::crowding).
+    pub(crate) crowding: u8,
     pub(crate) roster: RosterVersion,
     /// The sender's location and address, if it is a guest.
     pub(crate) guest: Option<(Location, String)>,

@@ -37,6 +37,8 @@ pub struct Node {
     /// for timeouts of its peers.
     now: Duration,
     pauses: Pauses,
+    /// How much longer than a tick it has said that it may sleep.
+    excused: Duration,
     next_heartbeat: Duration,
     /// Until then, a leader only takes note of its inputs.
     next_step: Duration,
@@ -102,6 +104,7 @@ impl Node {
             leaving_since: None,
             now,
             pauses: Pauses::default(),
+            excused: Duration::ZERO,
             next_heartbeat: now,
             last_messages,
             sources_tried,
@@ -168,6 +171,25 @@ impl Node {
         self.participant.evictions.is_leaving(self.config.me)
     }
 
+    /// How many times as long as usual this host is to wait for anything, since it or its leader is short of cores.
+    pub fn crowding(&self) -> u32 {
+        self.participant.crowding.with_leader()
+    }
+
+    /// For how long it needs no tick, if that is longer than usual. A follower has nothing to do until a heartbeat is due.
+    pub fn may_sleep(&mut self) -> Option<Duration> {
+        let due = match &self.role {
+            Role::Following(leader, _) => {
+                let heard = self.leaders.get(leader).map_or(Duration::ZERO, |its| its.heard);
+                let due = self.next_heartbeat.min(heard + self.participant.suspicion(&self.config));
+                self.silence.next_due().map_or(due, |next| next.min(due))
+            }
+            _ => self.now + timeouts::TICK * self.participant.crowding.own(),
+        };
+        self.excused = due.saturating_sub(self.now + timeouts::TICK);
+        (!self.excused.is_zero()).then_some(timeouts::TICK + self.excused)
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.actions.pop_front()
@@ -177,9 +199,11 @@ impl Node {
     pub fn handle(&mut self, clock: Duration, input: Input) {
         let heartbeat = timeouts::heartbeat(self.config.size);
         let before = std::mem::replace(&mut self.out.lease.clock, clock);
-        self.now += (clock - before).min(timeouts::QUICK_HEARTBEAT);
+        let excused = std::mem::take(&mut self.excused).min(clock - before);
+        self.now += (clock - before).min(timeouts::QUICK_HEARTBEAT + excused);
         self.out.age = self.out.age.saturating_add(clock - before);
-        self.participant.interruptions.keeps_pausing = self.pauses.note(before, clock);
+        self.participant.interruptions.keeps_pausing = self.pauses.note(before + excused, clock);
+        self.participant.crowding.advance(clock);
         self.participant.interruptions.paused = clock - self.now;
         let is_tick = matches!(input, Input::Tick);
         match (input, &mut self.role) {
@@ -209,10 +233,13 @@ impl Node {
             }
             (input, _) => self.participant.handle(self.now, input, &self.config, &mut self.out),
         }
+        self.out.crowding = self.participant.crowding.level();
         let Self { now, participant, config, out, silence, .. } = self;
         let silent = silence.advance(&mut Context { now: *now, me: participant, config, out });
         silent.into_iter().for_each(|host| self.give_up_on(host));
         self.choose_leader();
+        self.participant.crowding.leader =
+            if let Role::Following(leader, _) = self.role { Some(leader) } else { None };
         let is_new = self.participant.has_nothing_to_hand_over();
         if self.leaving_since.is_some_and(|since| is_new || self.now - since >= timeouts::HAND_OVER) {
             self.finish(Ending::Left(is_new));
@@ -220,7 +247,7 @@ impl Node {
         self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
-            self.next_heartbeat = self.now + heartbeat;
+            self.next_heartbeat = self.now + heartbeat.max(self.participant.crowding.heartbeat());
             if let Role::Leading(_) = self.role {
                 self.laggards.probe_removed(&self.config, &mut self.out);
             }
@@ -305,7 +332,7 @@ impl Node {
     fn receive(
         &mut self,
         from: HostId,
-        Message { incarnation, number, age, times, roster, guest, body }: Message,
+        Message { incarnation, number, age, times, crowding, roster, guest, body }: Message,
     ) {
         if let Body::Roster(roster) = &body {
             self.adopt(roster.clone());
@@ -330,6 +357,7 @@ impl Node {
             return;
         }
         self.silence.note_message(self.now, from);
+        self.participant.crowding.note_message(from, crowding);
         if !matches!(body, Body::Signal(_) | Body::Relayed(..)) {
             self.out.lease.note_message(from, incarnation, times);
         }
@@ -374,6 +402,9 @@ impl Node {
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
                 self.used.insert((from, incarnation), status.used);
+                if leader.had_lost_touch((from, incarnation), &status) {
+                    self.participant.crowding.note_false_alarm(self.out.lease.clock, from);
+                }
                 if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(
                         from,

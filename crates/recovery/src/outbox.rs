@@ -13,6 +13,7 @@ pub(crate) struct Outbox {
     pub incarnation: u64,
     pub count: u64,
     pub age: Duration,
+    pub crowding: u8,
     pub lease: Lease,
     pub roster: RosterVersion,
     pub guest: Option<(Location, String)>,
@@ -26,11 +27,11 @@ impl Outbox {
 
     pub fn send(&mut self, to: HostId, body: Body) {
         self.count += 1;
-        let Self { incarnation, count: number, age, roster, .. } = *self;
+        let Self { incarnation, count: number, age, crowding, roster, .. } = *self;
         let times = self.lease.times(to, matches!(body, Body::Status(_)));
         self.act(Action::Send(
             to,
-            Message { incarnation, number, age, times, roster, guest: self.guest.clone(), body },
+            Message { incarnation, number, age, times, crowding, roster, guest: self.guest.clone(), body },
         ));
     }
 

@@ -7,6 +7,7 @@ use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
 use warpsim_model::Time;
 
 use crate::authority::Voter;
+use crate::crowding::Crowding;
 use crate::failure_rate::FailureRate;
 use crate::keeper::Holder;
 use crate::leader::slowdown::Reading;
@@ -46,6 +47,7 @@ pub(crate) struct Participant {
     pub evictions: Evictions,
     evictions_digest: u64,
     pub interruptions: Interruptions,
+    pub crowding: Crowding,
     pub disk_silence: Duration,
     used: Duration,
     /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
@@ -136,7 +138,7 @@ impl Participant {
             commit_age: self.commit_heard_at.map(|at| clock - at),
             has_steady_login: self.login.is_steady(now),
             machine_id: config.machine_id,
-            disk_silence: self.disk_silence.max((now - task_since) / patience),
+            disk_silence: (self.disk_silence / self.crowding.own()).max((now - task_since) / patience),
             evictions: self.evictions_digest,
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
@@ -153,8 +155,14 @@ impl Participant {
         timeouts::suspicion(config.size) * self.stretch()
     }
 
+    /// Stretches a wait further, for a host that is more crowded than it allows for.
+    pub fn patience_with(&self, host: HostId, usual: Duration) -> Duration {
+        usual * self.crowding.of(host).div_ceil(self.stretch())
+    }
+
     /// Whether a host has been unheard for too long. Work gets on only while every working host runs, so those then have longer.
     pub fn is_silent(&self, host: HostId, now: Duration, heard: Duration, patience: Duration) -> bool {
+        let patience = self.patience_with(host, patience);
         let works =
             || self.running_plan().and_then(|plan| plan.member(host)).is_some_and(|it| it.workers > 0);
         let is_seen_to_run = || self.progress.is_some_and(|(at, _)| now - at < patience) && works();
@@ -182,11 +190,12 @@ impl Participant {
 
     /// How many times as long as usual timeouts are.
     pub fn stretch(&self) -> u32 {
-        if self.orders.needs_paused_hosts {
+        let by_failures = self.strain.saturating_sub(TOLERATED_VIEW_CHANGES);
+        self.crowding.with_leader().max(if self.orders.needs_paused_hosts {
             MOST_STRETCH
         } else {
-            self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
-        }
+            by_failures
+        })
     }
 
     /// Whether epochs that failed have stretched them all the way.
@@ -495,7 +504,10 @@ impl Participant {
                     self.voter.catch_up_from_launcher(run, time);
                 }
             }
-            (Input::Used(used), _) => self.used = used,
+            (Input::ProcessorTime { used, waited }, _) => {
+                self.used = used;
+                self.crowding.note_wait(out.lease.clock, waited);
+            }
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {

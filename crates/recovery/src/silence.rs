@@ -34,18 +34,26 @@ impl SilenceDetector {
         self.probed.entry(host).or_insert(now);
     }
 
+    pub fn next_due(&self) -> Option<Duration> {
+        (!self.neighbours.is_empty() || !self.probed.is_empty()).then_some(self.next_beat)
+    }
+
     /// Sends what is due. Returns the hosts that have not answered their probes.
     pub fn advance(&mut self, Context { now, me, config, out }: &mut Context) -> Vec<HostId> {
         let (now, patience) = (*now, timeouts::ANSWER * me.stretch() + out.lease.round_trip);
-        if now < self.next_beat || !timeouts::are_many(config.size) {
+        if !timeouts::are_many(config.size) {
+            *self = Self::default();
             return Vec::new();
         }
-        self.next_beat = now + timeouts::QUICK_HEARTBEAT;
         let plan = me.running_plan();
         if std::mem::replace(&mut self.epoch, plan.map(|plan| plan.epoch)) != self.epoch {
             let neighbours = plan.into_iter().flat_map(|plan| plan.neighbours(config.me));
             self.neighbours = neighbours.map(|host| (host, (now, None))).collect();
         }
+        if now < self.next_beat {
+            return Vec::new();
+        }
+        self.next_beat = now + me.crowding.heartbeat();
         for (&host, (heard, reported)) in &mut self.neighbours {
             if reported.is_some_and(|at| now - at < timeouts::heartbeat(config.size)) {
                 continue;

@@ -39,6 +39,13 @@ pub(crate) const ANSWER: Duration = millis(500);
 pub(crate) const RELAY: Duration = millis(1_000);
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
+/// The longest time between two inputs, unless the node [may sleep](crate::Node::may_sleep).
+pub const TICK: Duration = millis(20);
+/// A host that has waited some times as long as this for a core is [crowded](crate::crowding) by that factor, up to this one.
+pub const USUAL_WAIT: Duration = millis(25);
+pub(crate) const MOST_CROWDING: u32 = 16;
+/// That factor halves once there has been no such wait for this long.
+pub(crate) const CROWDING: Duration = millis(10_000);
 /// A host keeps being paused if that has happened twice within this time.
 pub(crate) const PAUSES: Duration = millis(20_000);
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.

@@ -4,10 +4,10 @@ use std::fs;
 
 use tempfile::{TempDir, tempdir};
 use warpsim_catalog::{
-    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Owners, PieceRange, Retention,
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Owners, PieceId, PieceRange, Retention,
 };
 use warpsim_model::Time;
-use warpsim_store::{DataFile, FileId, Store};
+use warpsim_store::{DataFile, Error, FileId, Merging, PIECES_IN_A_PACK, Store};
 
 const LOG: PieceRange = PieceRange { epoch: EpochId(7), rank: 2, first: 0, end: 3 };
 
@@ -233,4 +233,70 @@ fn hosts_may_race_to_forget_a_folders_claims() {
         }
     });
     assert_eq!(fs::read_dir(claims).unwrap().count(), 0);
+}
+
+/// A store that has merged two packs of small pieces, beside a large piece and a few more. Returns all of them too.
+async fn merged_store() -> (TempDir, Store, Vec<DataFile>) {
+    let ((folder, store), mut merging) = (new_store(), Merging::default());
+    let piece =
+        |id: PieceId| DataFile::of_rows(id, vec![id.index as u8; if id.index == 5 { 1 << 20 } else { 9 }]);
+    let pieces = Vec::from_iter(PieceRange { end: 2 * PIECES_IN_A_PACK as u32 + 3, ..LOG }.ids().map(piece));
+    futures_util::future::try_join_all(pieces.iter().map(|piece| store.put(piece))).await.unwrap();
+    for files in [pieces.len() + 2, 2 + 1 + 3] {
+        store.merge_pieces(&mut merging).await.unwrap();
+        assert_eq!(fs::read_dir(folder.path().join("rows")).unwrap().count(), files);
+    }
+    (folder, store, pieces)
+}
+
+fn packs_in(folder: &TempDir) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(folder.path().join("rows")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|file| file.to_string_lossy().contains("/pack-")).collect()
+}
+
+#[tokio::test]
+async fn merged_pieces_are_listed_and_read_like_any_and_are_missed_if_their_pack_goes() {
+    let (folder, store, pieces) = merged_store().await;
+    let reader = Store::existing(folder.path()).unwrap();
+    for piece in &pieces {
+        assert_eq!(reader.get(piece.id()).await.unwrap().bytes(), piece.bytes());
+    }
+    assert_eq!(reader.pieces().await.unwrap().len(), pieces.len());
+    assert!(!store.has_lost_pieces().await.unwrap());
+    fs::remove_file(&packs_in(&folder)[0]).unwrap();
+    assert!(store.has_lost_pieces().await.unwrap());
+}
+
+#[tokio::test]
+async fn a_damaged_piece_in_a_pack_is_found_and_can_be_replaced_or_removed_by_itself() {
+    let (folder, store, pieces) = merged_store().await;
+    for pack in packs_in(&folder) {
+        let mut bytes = fs::read(&pack).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(pack, bytes).unwrap();
+    }
+    let mut damaged = Vec::new();
+    for piece in &pieces {
+        damaged.extend(matches!(store.get(piece.id()).await, Err(Error::Damaged(_))).then_some(piece));
+    }
+    let [replaced, removed] = damaged[..] else { panic!("{} are damaged", damaged.len()) };
+    store.put(replaced).await.unwrap();
+    store.remove([removed.id()]).await.unwrap();
+    let reader = Store::existing(folder.path()).unwrap();
+    assert_eq!(reader.pieces().await.unwrap().len(), pieces.len() - 1);
+    for piece in &pieces {
+        assert_eq!(reader.get(piece.id()).await.is_ok(), piece.id() != removed.id());
+    }
+}
+
+#[tokio::test]
+async fn the_pieces_of_a_pack_whose_header_is_damaged_count_as_lost() {
+    let (folder, store, pieces) = merged_store().await;
+    for pack in packs_in(&folder) {
+        let mut bytes = fs::read(&pack).unwrap();
+        bytes[60] ^= 1;
+        fs::write(pack, bytes).unwrap();
+    }
+    assert!(matches!(store.get(pieces[0].id()).await, Err(Error::Damaged(_))));
+    assert_eq!(Store::existing(folder.path()).unwrap().pieces().await.unwrap().len(), 1 + 3);
 }

@@ -104,6 +104,12 @@ impl Network {
         if outcome.is_err() {
             location.address.doubt();
         }
+        // Another user's run is left alone until the next scan.
+        if let (Err(DialError::Stranger { mismatch: Mismatch::Secret, .. }), Some(&other)) =
+            (&outcome, ports.iter().find(|&&port| port != expected))
+        {
+            _ = location.port.compare_exchange(expected, other, Relaxed, Relaxed);
+        }
         let mut error = match outcome {
             Err(DialError::NotRunning) if was_scanned(SCAN_INTERVAL) => return outcome,
             // Control links also go to machines that are off, so they try the other ports only now and then.

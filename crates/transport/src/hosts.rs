@@ -15,8 +15,6 @@ use crate::host_ranges::{self, MOST_HOSTS};
 /// How the refusal of one machine under two names ends.
 pub const ALIAS_ADVICE: &str =
     "so one disk would count as two: write a machine's name the same way on each of its lines";
-/// Where the ports begin for lines that give none.
-const DEFAULT_PORT: u16 = 7411;
 /// Names are looked up in turn for this long, and then so many at once.
 const QUICK_LOOKUPS: Duration = Duration::from_millis(500);
 const LOOKUPS_AT_ONCE: usize = 128;
@@ -105,6 +103,8 @@ impl Host {
 pub struct Hosts(pub Vec<Host>);
 
 impl Hosts {
+    /// Where the ports begin for lines that give none.
+    pub(crate) const DEFAULT_PORT: u16 = 7411;
     /// How many ports a host can choose from, before it turns to its spare ones.
     pub const PORT_CHOICES: usize = 16;
 
@@ -224,7 +224,7 @@ impl FromStr for Hosts {
         }
         // A rack belongs to the machine, so one of a machine's lines is enough to name it.
         hosts.iter_mut().for_each(|host| host.rack = racks.get(&host.name).cloned());
-        Self::with_automatic_ports(hosts, DEFAULT_PORT)
+        Self::with_automatic_ports(hosts, Self::DEFAULT_PORT)
     }
 }
 

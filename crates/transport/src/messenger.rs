@@ -28,7 +28,7 @@ pub enum Delivery<M> {
 pub struct Messenger<M> {
     network: Arc<Network>,
     runtime: Handle,
-    idle_timeout: Duration,
+    idle_timeout: Box<dyn Fn() -> Duration + Send + Sync>,
     /// For each peer, the send queue of the link on which it was last heard.
     routes: Mutex<HashMap<HostId, mpsc::Sender<M>>>,
     deliver: Box<dyn Fn(HostId, Delivery<M>) + Send + Sync>,
@@ -39,10 +39,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
     /// partition has healed.
     pub fn new(
         network: Arc<Network>,
-        idle_timeout: Duration,
+        idle_timeout: impl Fn() -> Duration + Send + Sync + 'static,
         deliver: impl Fn(HostId, Delivery<M>) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (runtime, deliver) = (Handle::current(), Box::new(deliver));
+        let (runtime, idle_timeout, deliver) = (Handle::current(), Box::new(idle_timeout), Box::new(deliver));
         Arc::new(Self { network, runtime, idle_timeout, routes: Mutex::default(), deliver })
     }
 
@@ -58,7 +58,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
             routes.insert(to, route.clone());
             let this = self.clone();
             self.runtime.spawn(async move {
-                match this.network.dial(to, Channel::Control, this.idle_timeout).await {
+                match this.network.dial(to, Channel::Control, (this.idle_timeout)()).await {
                     Ok(link) => this.run_link(to, link, route, queue).await,
                     // A search of the peer's ports takes a while, and it has started and been heard meanwhile.
                     Err(_) if !this.routes()[&to].same_channel(&route) => {}
@@ -98,7 +98,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
     ) {
         let PeerConnection { mut reader, mut writer } = link;
         let receiving = async {
-            while let Ok(frame) = reader.receive(self.idle_timeout).await
+            while let Ok(frame) = reader.receive((self.idle_timeout)()).await
                 && let Ok(message) = postcard::from_bytes(&frame)
             {
                 self.routes().insert(peer, route.clone());

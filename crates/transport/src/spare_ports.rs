@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use warpsim_catalog::HostId;
 
-use crate::{BindError, Channel, DialError, Network, udp_sockets};
+use crate::{BindError, Channel, DialError, Hosts, Network, Secret, udp_sockets};
 
 /// The first few are in a range that a firewall can leave open.
 const NEAR: Range<u16> = 12_000..16_000;
@@ -35,6 +35,25 @@ const WALKED: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(250);
+
+impl Hosts {
+    /// Leaves each host its first port, and gives it others that follow from the run's `secret` in place of the rest. So however many runs
+    /// share its machine, it is found without a call on each of them.
+    pub fn keep_apart(&mut self, secret: &Secret) {
+        let first = NEAR.start + (secret.public_name() % (NEAR.len() / 2) as u64) as u16;
+        let named = Vec::from_iter(self.0.iter().filter_map(|host| host.named_port()));
+        for host in &mut self.0 {
+            let moved = |port: &u16| {
+                first
+                    .checked_add(port.checked_sub(Self::DEFAULT_PORT)?)
+                    .filter(|it| NEAR.contains(it) && !named.contains(it))
+            };
+            if let Some(rest) = host.ports[1..].iter().map(moved).collect::<Option<Vec<_>>>() {
+                host.ports.splice(1.., rest);
+            }
+        }
+    }
+}
 
 impl Network {
     fn spare_port(&self, host: HostId, number: u32) -> Option<u16> {

@@ -283,7 +283,7 @@ async fn a_peer_that_starts_and_is_heard_during_a_search_of_its_ports_is_not_rep
     pair.hosts.0[0] = Pair::new().hosts.0.remove(1);
     let start = async |me| {
         let (network, (deliver, deliveries)) = (pair.mesh(me, "a").network, mpsc::unbounded_channel());
-        let messenger = Messenger::new(network.clone(), TIMEOUT, move |_, it| _ = deliver.send(it));
+        let messenger = Messenger::new(network.clone(), || TIMEOUT, move |_, it| _ = deliver.send(it));
         let (port, accepting) = (network.bind().await.unwrap(), messenger.clone());
         tokio::spawn(network.serve(port, move |from, channel, link| {
             if channel == Channel::Control {

@@ -15,8 +15,12 @@ pub(crate) struct Welcome {
 }
 
 /// Asks the first host in `contact` for the settings of its run, and finds a place there for a guest with its `own` flags.
-pub fn join(contact: Hosts, secret: Secret, own: &Settings) -> Result<(Settings, Place), Error> {
+pub fn join(mut contact: Hosts, secret: Secret, own: &Settings) -> Result<(Settings, Place), Error> {
     let Settings { job, out, .. } = own;
+    // The run may have a launcher or not.
+    let mut launched = contact.clone();
+    launched.keep_apart(&secret);
+    contact.0[0].ports.extend(&launched.0[0].ports[1..]);
     let name = contact.0[0].name.clone();
     let problem = |why: &dyn std::fmt::Display| format!("can't join the run at {name}: {why}");
     let guest = Guest::here(&name, out).map_err(|why| Error::BadInput(problem(&why)))?;

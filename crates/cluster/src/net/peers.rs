@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -72,7 +73,8 @@ impl Listener {
         let Self { network, port, welcome } = self;
         let (welcome, latest_welcome) = watch::channel(welcome);
         let (inbox, strangers) = (context.clone(), Mutex::new(HashSet::new()));
-        let idle_timeout = timeouts::suspicion(context.config.locations.len()) * timeouts::LINK_FACTOR;
+        let (usual, host) = (timeouts::suspicion(context.config.locations.len()), context.clone());
+        let idle_timeout = move || usual * timeouts::LINK_FACTOR * host.crowding.load(Relaxed);
         let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
             Delivery::Message(message) => inbox.tell(Input::Message(peer, message)),
             Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -24,7 +25,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// Tells the protocol for how long the disk or the shared store has been silent. The disk's error is an answer too.
 pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
     loop {
-        sleep(timeouts::DISK_PROBE).await;
+        sleep(timeouts::DISK_PROBE * context.crowding.load(Relaxed)).await;
         let file = folder.join(PROBE);
         let mut probe = pin!(async {
             if context.keeps_folder().await {

@@ -127,6 +127,11 @@ impl Leader {
         }
     }
 
+    /// Whether a status shows that this leader or its sender had given up on a host that was running.
+    pub fn had_lost_touch(&self, sender: (HostId, u64), status: &Status) -> bool {
+        self.lapses.had_lost_touch(sender, status.interruptions, !self.followers.contains_key(&sender.0))
+    }
+
     /// Returns whether the host needs a heartbeat at once: it is a new follower, or a report or a plan is on its way.
     pub fn note_status(
         &mut self,

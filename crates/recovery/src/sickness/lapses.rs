@@ -38,13 +38,25 @@ impl Lapses {
         was_suspected: bool,
         config: &Config,
     ) {
-        if let Some((known, before)) = self.last_heard.insert(host, (incarnation, its))
-            && known == incarnation
+        let had_lost_touch = self.had_lost_touch((host, incarnation), its, was_suspected);
+        if let Some((_, before)) = self.last_heard.insert(host, (incarnation, its))
+            && had_lost_touch
             && its.paused.saturating_sub(before.paused) < timeouts::heartbeat(config.size)
-            && (was_suspected || its.changes_of_leader != before.changes_of_leader)
         {
             self.recent.insert(host, (now, self.recent.contains_key(&host)));
         }
+    }
+
+    /// Whether such a status is from a host that has not restarted, though it or the leader has given the other up.
+    pub fn had_lost_touch(
+        &self,
+        (host, incarnation): (HostId, u64),
+        its: Interruptions,
+        was_suspected: bool,
+    ) -> bool {
+        self.last_heard.get(&host).is_some_and(|&(known, before)| {
+            known == incarnation && (was_suspected || its.changes_of_leader != before.changes_of_leader)
+        })
     }
 
     /// Whether a host kept being paused when it was last heard.

@@ -36,7 +36,7 @@ impl Answers {
 
     pub fn review(&mut self, &Context { now, me, config, .. }: &Context) {
         let suspicion = me.suspicion(config);
-        self.heard.retain(|_, heard| now - *heard < suspicion);
+        self.heard.retain(|&host, heard| now - *heard < me.patience_with(host, suspicion));
         let are_enough = config.can_commit(self.heard.keys().copied());
         let reach = if are_enough { Reach::Enough } else { Reach::TooFew };
         if self.trend.0 != reach {

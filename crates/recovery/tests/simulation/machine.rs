@@ -11,6 +11,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, Input, Mark, Memory, Node, Note, Plan};
 
 use crate::copier::Copying;
+use crate::crowding::Waits;
 
 #[derive(Default)]
 pub struct Machine {
@@ -23,6 +24,7 @@ pub struct Machine {
     pub excused_until: Duration,
     /// Its workers get a quarter of the time that they want.
     pub is_starved: bool,
+    pub waits: Waits,
     /// The percentage of its time that other VMs have taken so far.
     pub stolen: u32,
     /// How long its disk takes over each task, beyond the usual.
@@ -55,6 +57,9 @@ pub struct Process {
     pub authority: AuthorityKind,
     pub born: Duration,
     pub inbox: VecDeque<Input>,
+    /// When it wakes if nothing comes, and how often it has.
+    pub next_tick: Duration,
+    pub ticks: u32,
     /// What the disk has yet to do, in order, and when it finished its last task.
     pub disk_queue: VecDeque<DiskTask>,
     pub disk_idle_since: Duration,

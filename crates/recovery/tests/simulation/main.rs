@@ -6,6 +6,7 @@
 mod authority;
 mod copier;
 mod copies;
+mod crowding;
 mod endings;
 mod etcd;
 mod faults;

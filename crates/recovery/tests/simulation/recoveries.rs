@@ -52,7 +52,9 @@ fn a_spare_that_was_silent_for_a_moment_is_still_counted_as_one() {
 fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
     let mut world = under_way(Setup { most_working: 4, ..Setup::of(7) });
     for used in [SECOND / 2, SECOND] {
-        world.hosts().for_each(|host| world.tell(host, warpsim_recovery::Input::Used(used)));
+        world.hosts().for_each(|host| {
+            world.tell(host, warpsim_recovery::Input::ProcessorTime { used, waited: Default::default() })
+        });
         world.run_for(SECOND);
     }
     world.crash(HostId(1));
@@ -68,7 +70,7 @@ fn the_leader_counts_the_processor_time_of_spares_and_of_lost_hosts_once() {
 fn a_new_leader_counts_the_processor_time_of_the_one_that_was_killed() {
     let mut world = under_way(Setup::of(5));
     let killed = world.last_plan().leader;
-    world.tell(killed, warpsim_recovery::Input::Used(SECOND));
+    world.tell(killed, warpsim_recovery::Input::ProcessorTime { used: SECOND, waited: Default::default() });
     world.run_for(SECOND);
     world.crash(killed);
     world.run_for(10 * SECOND);

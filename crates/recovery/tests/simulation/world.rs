@@ -286,6 +286,8 @@ impl World {
             authority,
             born: self.now,
             inbox: Default::default(),
+            next_tick: self.now,
+            ticks: 0,
             disk_queue: Default::default(),
             disk_idle_since: self.now,
             disk_answered_at: self.now,
@@ -320,6 +322,7 @@ impl World {
                     self.use_disk(host);
                     self.probe_disk(host);
                     self.think(host);
+                    self.queue_for_core(host);
                 }
             }
         }
@@ -483,10 +486,13 @@ impl World {
 
     fn think(&mut self, host: HostId) {
         let now = self.now;
-        let Some(process) = self.process(host) else { return };
+        let is_due = |process: &&mut Process| now >= process.next_tick || !process.inbox.is_empty();
+        let Some(process) = self.process(host).filter(is_due) else { return };
+        process.ticks += u32::from(process.inbox.is_empty());
         for input in process.inbox.drain(..).chain([Input::Tick]) {
             process.node.handle(now - process.born, input);
         }
+        process.next_tick = now + process.node.may_sleep().unwrap_or_default();
         while let Some(action) = self.process(host).and_then(|process| process.node.poll_action()) {
             self.perform(host, action);
         }
@@ -551,6 +557,7 @@ impl World {
                     (self.largest_message, *sent) =
                         (self.largest_message.max(bytes), (sent.0 + 1, sent.1 + bytes));
                 }
+                let arrival = arrival + self.wait_to_send(host);
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
             }
             Action::ListDisk(epoch) => {

@@ -10,6 +10,8 @@ use crate::shared::Region;
 
 /// The period is not a round number, so that samples do not fall in step with the period of a CPU quota.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
+/// Workers that wait for a core this many times as long as they run are sampled this many times less often. Samples take cores too.
+const CROWDED: u32 = 8;
 /// If a sample comes later than this, the whole host may have been stopped, and one worker at least counts as having
 /// wanted to run. To count all would blame a host whose workers mostly wait for one core that was late.
 const LATE: Duration = Duration::from_millis(20);
@@ -78,9 +80,9 @@ impl Window {
 pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, emit: impl Fn(Starvation)) {
     let (mut window, mut state) = (Window::default(), Starvation::default());
     let Some((mut ran_before, mut waited_before)) = ran_and_waited(pids) else { return };
-    let mut last = Instant::now();
+    let (mut last, mut pause) = (Instant::now(), SAMPLE_EVERY);
     while !is_over() {
-        std::thread::sleep(SAMPLE_EVERY);
+        std::thread::sleep(pause);
         let before = std::mem::replace(&mut last, Instant::now());
         let span = last - before;
         let awake = (0..region.workers()).filter(|&seat| !region.futex(seat).is_asleep()).count();
@@ -92,6 +94,7 @@ pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool,
             let Some((ran, waited)) = ran_and_waited(pids) else { return };
             window.ran = ran.saturating_sub(std::mem::replace(&mut ran_before, ran));
             window.waited = waited.saturating_sub(std::mem::replace(&mut waited_before, waited));
+            pause = SAMPLE_EVERY * if window.waited > window.ran * CROWDED { CROWDED } else { 1 };
             let next = std::mem::take(&mut window).apply_to(state);
             if std::mem::replace(&mut state, next) != next {
                 emit(state);

@@ -196,3 +196,20 @@ fn rows_move_into_a_shared_store_and_then_outlive_every_machine() {
     assert!(!site.has_recomputed());
     site.finish();
 }
+
+#[test]
+fn a_lost_disks_many_pieces_are_copied_in_packs_from_which_the_tables_can_be_made() {
+    let mut site = recording_site(3);
+    site.checkpoint_every = "20ms";
+    site.start_all();
+    site.wait_until("there are many", |site| (pieces_in(&site.disk(0)).len() >= 150).then_some(()));
+    for host in 0..3 {
+        site.survive(3, |site| {
+            site.destroy(host);
+            site.start(host);
+        });
+        assert!(pieces_in(&site.disk(host)).iter().any(|file| file.to_string_lossy().contains("/pack-")));
+    }
+    site.finish();
+    assert!(!site.has_recomputed());
+}
