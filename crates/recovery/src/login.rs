@@ -26,7 +26,7 @@ impl Login {
     }
 
     /// Whether it has been silent for so long that all hosts, of this many, would have said so if the launcher had ended.
-    pub fn is_lost(&self, now: Duration, hosts: usize) -> bool {
-        now - self.answers.unwrap_or_default().1 >= timeouts::LOGIN + timeouts::heartbeat(hosts)
+    pub fn is_lost(&self, now: Duration, hosts: usize, crowding: u32) -> bool {
+        now - self.answers.unwrap_or_default().1 >= timeouts::LOGIN * crowding + timeouts::heartbeat(hosts)
     }
 }

@@ -515,8 +515,8 @@ impl Node {
         // The others may not have heard that this host has resigned, and must have time to miss it.
         let has_penalty = self.participant.evictions.contains(*me);
         // Any host that the launcher hears is a better leader.
-        let is_unheard =
-            self.config.is_launched && self.participant.login.is_lost(self.now, self.config.size);
+        let is_unheard = self.config.is_launched
+            && self.participant.login.is_lost(self.now, self.config.size, self.crowding());
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
             + self.participant.suspicion(&self.config) * (2 * u32::from(has_penalty) + u32::from(is_unheard))
     }

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use warpsim_model::Time;
 use warpsim_recovery::{HostId, Input, Message, Plan, timeouts};
 use warpsim_transport::{
-    BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Network, Port,
+    BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Mismatch, Network, Port,
 };
 
 use crate::context::{Context, Event};
@@ -80,7 +80,10 @@ impl Listener {
             Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),
             // A stranger at a host's address only shows that the host is not running.
             Delivery::Undeliverable(error @ DialError::Stranger { .. }) => {
-                if strangers.lock().is_ok_and(|mut known| known.insert(peer)) {
+                // A launcher gives all its hosts one secret, so that is only somebody else's run.
+                let is_other_run = inbox.has_launcher
+                    && matches!(error, DialError::Stranger { mismatch: Mismatch::Secret, .. });
+                if !is_other_run && strangers.lock().is_ok_and(|mut known| known.insert(peer)) {
                     inbox.notice(format!("waiting for {peer}, in whose place {error}"));
                 }
                 inbox.tell(Input::Gone(peer));

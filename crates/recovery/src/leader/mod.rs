@@ -291,7 +291,7 @@ impl Leader {
         let is_heard = |it: &Follower| {
             it.status.has_steady_login && cx.now - it.heard <= timeouts::heartbeat(cx.config.size)
         };
-        cx.me.login.is_lost(cx.now, cx.config.size)
+        cx.me.login.is_lost(cx.now, cx.config.size, cx.me.crowding.own())
             && self.followers.iter().any(|(&host, it)| is_heard(it) && could_lead(host))
     }
 
