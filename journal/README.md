@@ -86,6 +86,9 @@ Some things that the entries take for granted:
 - [One keeper of copies](keeper.md): it compares states in place of meeting events, and a start prunes a store by a token in memory.
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
+- [Packs of pieces](packs.md): small pieces of rows share a file, so a lost disk costs an old run no more than a new one.
+- [Busy is not dead](busy-hosts.md): a host that waits for cores says so and slows down, and idle hosts sleep.
+- [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
 - [etcd as the one authority](one-authority.md): anyone may compute, and only etcd decides what is announced.
 - [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
