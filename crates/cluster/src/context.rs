@@ -13,7 +13,7 @@ use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Note, Plan, Roster, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
-use warpsim_transport::{Hosts, Network, PendingLinks};
+use warpsim_transport::{Hosts, KeptLinks, Network};
 
 use crate::authority::MemoryFile;
 use crate::publishing::keepers::Keepers;
@@ -130,7 +130,7 @@ pub(crate) struct Context {
     pub scrub: Scrub,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
-    pub pending_links: Arc<PendingLinks>,
+    pub event_links: Arc<KeptLinks>,
     /// The hosts that could not be reached when a file was last wanted from them.
     pub unreachable_holders: Mutex<BTreeSet<HostId>>,
     pub recent_reads: RecentReads,

@@ -1,23 +1,24 @@
-//! This host's work in one epoch. It is one task, and dropping it ends the workers and the links.
+//! This host's work in one epoch. It is one task, and dropping it ends the workers. Their links are kept for the next.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, mpsc, watch};
+use futures_util::future::try_join_all;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
+use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, OnMachine, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult,
-    explain_limit,
+    ChannelKeys, ChannelSocket, OnMachine, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool,
+    WorkerResult, explain_limit,
 };
 use warpsim_store::DataFile;
-use warpsim_transport::{FrameSender, LinkFailure, Mesh};
+use warpsim_transport::{EventLink, Keys, LinkFailure, Mesh};
 
 use crate::Status;
 use crate::context::{Context, Event, offload};
@@ -32,10 +33,10 @@ const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// On a network with a shorter round trip than this, compressing envelopes takes more time than it saves.
+/// On a network with a shorter round trip than this, sorting events to compress them takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
-/// A frame costs little there, so packets and credits leave in smaller ones while blocks still run.
-const FULL_LANES_ON_A_FAST_NETWORK: usize = 64 << 10;
+/// A frame costs little there, so each worker sends its own packets and credits if it has this many bytes for a link.
+const LEAST_LANES_ON_A_FAST_NETWORK: usize = 4 << 10;
 
 pub(crate) struct EpochTask {
     pub plan: Arc<Plan>,
@@ -55,6 +56,7 @@ impl EpochTask {
             Work { context, plan: plan.clone(), link_timeout, subtasks: JoinSet::new(), workers: None };
         let task = work.context.clone().spawn(async move {
             let Some(rank) = rank else {
+                work.context.event_links.keep_only(&[]);
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
 
@@ -110,24 +112,21 @@ struct Work {
 impl Work {
     /// Links up, loads the checkpoint and starts the workers. Only a failure ends it.
     async fn run(&mut self, rank: usize, checkpoint_wanted: &Notify) -> Result<Infallible, Failure> {
-        let (inbox, inbox_to_be) = watch::channel(None);
         let mut pool_config = self.pool_config(rank);
-        let senders = self.link_up(pool_config.plan.grid().peers(rank), &inbox_to_be);
+        let links = self.link_up(&pool_config.plan);
         let (lps, owners) = (pool_config.plan.lps(), pool_config.plan.owners.clone());
         if let Some(origin) = &self.plan.origin {
             pool_config.checkpoint = Some(replication::load(&self.context, &self.plan, origin, &lps).await?);
         }
+        pool_config.channels = self.await_links(links).await?;
         let (sender, events) = mpsc::unbounded_channel();
-        let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
         let workers =
-            offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
-                .await;
+            offload(move || WorkerPool::start(pool_config, move |item| drop(sender.send(item)))).await;
         let workers = workers.map_err(|error| match error.kind() {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
             _ => Failure::Crashed(format!("it can't start workers: {error}")),
         })?;
         tracing::info!(round_trip = ?self.context.network.as_ref().and_then(|network| network.round_trip()), "the workers have started");
-        inbox.send_replace(Some(workers.inbox()));
         let is_reported = self.report_start(workers.pids());
         let log = self.start_storing(rank as u32, owners, is_reported.clone());
         self.workers = Some(workers);
@@ -139,31 +138,47 @@ impl Work {
         self.relay(events, log, is_reported, checkpoint_wanted).await
     }
 
-    /// Opens the links while the checkpoint loads, and returns their senders by rank.
-    fn link_up(
-        &mut self,
-        peers: Vec<usize>,
-        inbox: &watch::Receiver<Option<FrameInbox>>,
-    ) -> HashMap<usize, FrameSender> {
-        let hosts = Vec::from_iter(self.plan.working().map(|member| member.host));
-        let link = |peer: usize| {
-            let (host, mut inbox) = (hosts[peer], inbox.clone());
-            let deliver = async move {
-                let inbox = inbox.wait_for(Option::is_some).await.ok().and_then(|inbox| inbox.clone());
-                move |frame| inbox.as_ref().map_or((), |inbox| inbox.deliver(peer, frame))
+    /// Opens the links of the plan's channels, while the checkpoint loads, and watches over them from then on.
+    fn link_up(&mut self, plan: &HostPlan) -> Vec<oneshot::Receiver<EventLink>> {
+        let (hosts, grid) = (Vec::from_iter(self.plan.working().map(|member| member.host)), plan.grid());
+        let peers = grid.channels(plan.rank).into_iter().map(|channel| grid.peer_of(channel));
+        let ids = Vec::from_iter(peers.map(|(peer, place)| (hosts[peer], place as u8)));
+        self.context.event_links.keep_only(&ids);
+        let link = |id @ (host, _)| {
+            let (network, kept) = (self.context.network().clone(), self.context.event_links.clone());
+            let mesh = Mesh { network, kept, epoch: self.plan.epoch.0, timeout: self.link_timeout };
+            let (opened, link) = oneshot::channel();
+            let blame = move |failure| match failure {
+                LinkFailure::Closed => Failure::Disconnected(host),
+                LinkFailure::Unreachable => Failure::Unreachable(host),
             };
-            let (network, pending) = (self.context.network().clone(), self.context.pending_links.clone());
-            let mesh = Mesh { network, pending, epoch: self.plan.epoch.0, timeout: self.link_timeout };
-            let (sender, carry) = mesh.link(host, deliver);
             self.subtasks.spawn(async move {
-                Err(match carry.await {
-                    LinkFailure::Closed => Failure::Disconnected(host),
-                    LinkFailure::Unreachable => Failure::Unreachable(host),
-                })
+                let link = mesh.open(id).await.map_err(blame)?;
+                let failure = mesh.watch(&link);
+                _ = opened.send(link);
+                Err(blame(failure.await))
             });
-            (peer, sender)
+            link
         };
-        peers.into_iter().map(link).collect()
+        ids.into_iter().map(link).collect()
+    }
+
+    /// Waits until all are open, or one has failed.
+    async fn await_links(
+        &mut self,
+        links: Vec<oneshot::Receiver<EventLink>>,
+    ) -> Result<Vec<ChannelSocket>, Failure> {
+        let for_workers = |link: EventLink| {
+            let Keys { sending, receiving } = link.keys;
+            ChannelSocket { socket: Box::new(link), keys: ChannelKeys { sending, receiving } }
+        };
+        tokio::select! {
+            biased;
+            Ok(links) = try_join_all(links) => Ok(links.into_iter().map(for_workers).collect()),
+            Some(ended) = self.subtasks.join_next() => {
+                Err(ended.map_err(|panic| Failure::Crashed(panic.to_string()))?.expect_err("a link only ever fails"))
+            }
+        }
     }
 
     fn pool_config(&self, rank: usize) -> PoolConfig {
@@ -178,8 +193,12 @@ impl Work {
         }
         options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
         if !options.tuning.compresses {
-            options.tuning.full_lanes = FULL_LANES_ON_A_FAST_NETWORK;
+            options.tuning.least_lanes = LEAST_LANES_ON_A_FAST_NETWORK;
         }
+        let var = |name| std::env::var(name).ok().and_then(|it| it.parse::<usize>().ok()); // TRIAL
+        var("L_FULL").into_iter().for_each(|it| options.tuning.full_lanes = it << 10); // TRIAL
+        var("L_LEAST").into_iter().for_each(|it| options.tuning.least_lanes = it << 10); // TRIAL
+        var("L_COMPRESS").into_iter().for_each(|it| options.tuning.compresses = it == 1); // TRIAL
         if plan.conservative_until.is_some() {
             (options.optimism, options.is_cautious) = (Optimism::None, true);
         }
@@ -211,6 +230,7 @@ impl Work {
             },
             reports_load: config.locations.len() > 1,
             checkpoint: None,
+            channels: Vec::new(),
         }
     }
 
@@ -316,7 +336,10 @@ impl Work {
                     }
                     PoolEvent::Halted(bug) if bug.is_limit() => return Err(Failure::Fatal(explain_limit(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
-                    PoolEvent::Done(worker_result) => _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
+                    PoolEvent::Done(worker_result) => {
+                        context.network.iter().for_each(|network| network.count_sent(workers.take_sent()));
+                        _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take())))));
+                    }
                     PoolEvent::FastPathFailed(time) => return Err(Failure::FastPath(time)),
                     PoolEvent::Panicked(why) => return Err(Failure::Fatal(why)),
                     PoolEvent::Failed { worker: Some(worker), .. } => {
@@ -333,6 +356,7 @@ impl Drop for Work {
     fn drop(&mut self) {
         let Some(workers) = self.workers.take() else { return };
         _ = self.context.earlier_stats.lock().map(|mut earlier| earlier.append(workers.stats()));
+        self.context.network.iter().for_each(|network| network.count_sent(workers.take_sent()));
         // Waiting for workers to die takes as long as freeing their memory.
         tokio::task::spawn_blocking(move || drop(workers));
     }

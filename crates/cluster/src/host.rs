@@ -207,7 +207,7 @@ impl Host {
             hangs: Default::default(),
             scrub: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
-            pending_links: Arc::default(),
+            event_links: Arc::default(),
             unreachable_holders: Default::default(),
             recent_reads: Default::default(),
             keepers: Default::default(),

@@ -1,7 +1,7 @@
 //! One host's worker processes, and the shared memory that they talk through.
 //!
 //! A [`WorkerPool`] starts the workers of one epoch, as further copies of the running program, and reports on them
-//! in [`PoolEvent`]s. If the run has other hosts, it also runs this one's gateway. Nothing here knows what
+//! in [`PoolEvent`]s. If the run has other hosts, its workers talk to theirs by the sockets that it is given. Nothing here knows what
 //! a model's events mean: a model is seen only as a [`Simulation`].
 
 mod compiled;
@@ -14,6 +14,7 @@ mod pool;
 mod program;
 mod shared;
 mod simulation;
+mod sockets;
 mod witness;
 mod worker;
 
@@ -39,9 +40,10 @@ pub use metrics::worker_stats::WorkerStats;
 pub use pool::control::WORKER_COMMAND;
 pub use pool::fork::keep_ended_children;
 pub use pool::pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
-pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
+pub use pool::{PoolConfig, Storing, WorkerPool};
 pub use program::{program_command, program_file};
 pub use simulation::{Conclusion, FailedFinish, Replay, Simulation, Verdict};
+pub use sockets::{ChannelKeys, ChannelSocket};
 pub use witness::{WITNESS_COMMAND, Witness, WitnessProcess};
 pub use worker::Template;
 pub use worker::pause_point::PausePoint;

@@ -11,8 +11,8 @@ use crate::{Host, Secret};
 pub enum Channel {
     /// Control messages.
     Control,
-    /// The events of the epoch with this id.
-    Events(u64),
+    /// Events. Two hosts may have several such links, and this is its place among them.
+    Events(u8),
     /// One request and its response.
     Bulk,
     /// Nothing but a request to dial the caller, who is on a spare port. It is closed once that has been tried.

@@ -4,7 +4,7 @@
 //! [`Channel`], so that a large file in transit never delays a heartbeat or a batch of events:
 //!
 //! - the [`Messenger`] carries small control messages, and may lose them;
-//! - a [`Mesh`] carries one epoch's events in order, and reports any loss as a failure;
+//! - a [`Mesh`] gives an epoch's workers sockets and keys for their events, and reports any loss as a failure;
 //! - a bulk [`PeerConnection`] carries one request and its response.
 //!
 //! This crate does not know what the messages mean.
@@ -29,6 +29,7 @@ mod place_once;
 mod round_trip;
 mod secret;
 mod spare_ports;
+mod tcp_info;
 mod udp_sockets;
 
 pub use credentials::Credentials;
@@ -40,7 +41,7 @@ pub use hosts::{ALIAS_ADVICE, Host, HostName, Hosts};
 pub use interface::{Interface, may_pass};
 pub use link::PeerConnection;
 pub use listen::{BindError, Port};
-pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
+pub use mesh::{EventLink, KeptLinks, Keys, LinkFailure, LinkId, Mesh};
 pub use messenger::{Delivery, Messenger};
 pub use network::Network;
 pub use place_once::place_once;

@@ -44,6 +44,20 @@ impl PeerConnection {
         Self { reader: Reader(reader), writer: Writer { stream, counters } }
     }
 
+    /// Gives up TLS, with nothing in transit. Returns the socket, and a secret that only the two ends share.
+    pub(crate) fn leave_tls(self) -> io::Result<(std::net::TcpStream, [u8; 32])> {
+        const LABEL: &[u8] = b"EXPORTER-warpsim-events";
+        let (secret, socket) = match self.reader.0.unsplit(self.writer.stream) {
+            TlsStream::Client(it) => {
+                (it.get_ref().1.export_keying_material([0; 32], LABEL, None), it.into_inner().0)
+            }
+            TlsStream::Server(it) => {
+                (it.get_ref().1.export_keying_material([0; 32], LABEL, None), it.into_inner().0)
+            }
+        };
+        Ok((socket.into_inner().into_std()?, secret.map_err(io::Error::other)?))
+    }
+
     /// Sends a frame.
     pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         self.writer.send(frame).await

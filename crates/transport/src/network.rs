@@ -148,6 +148,12 @@ impl Network {
         (self.counters.bytes.load(Relaxed), self.counters.frames.load(Relaxed))
     }
 
+    /// Adds those that workers have sent by an [`EventLink`](crate::EventLink).
+    pub fn count_sent(&self, (bytes, frames): (u64, u64)) {
+        self.counters.bytes.fetch_add(bytes, Relaxed);
+        self.counters.frames.fetch_add(frames, Relaxed);
+    }
+
     /// A new socket. If a port is given, it is bound to that port of this host's interface; 0 is any port.
     pub(crate) fn socket(&self, port: Option<u16>) -> io::Result<TcpSocket> {
         let address = self.interface.address;

@@ -1,9 +1,7 @@
 //! How long a packet takes to a peer and back, as the kernel has measured it.
 //!
 //! Timing an answer in this process would count its own queues too, which are long while a run starts.
-#![allow(unsafe_code)]
 
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -12,27 +10,11 @@ use warpsim_catalog::HostId;
 
 use crate::Network;
 use crate::hosts::Host;
-
-/// The place of `tcpi_min_rtt` in Linux's `struct tcp_info`, in words.
-const LEAST_ROUND_TRIP: usize = 37;
+use crate::tcp_info::TcpInfo;
 
 /// The quickest round trip that a connection has had, unless the kernel does not say.
 pub(crate) fn of(stream: &TcpStream) -> Option<Duration> {
-    let mut info = [0_u32; LEAST_ROUND_TRIP + 1];
-    let mut length = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `length` bytes, which `info` has, and any bytes are valid numbers.
-    // If the call fails it writes nothing, and the round trip stays zero.
-    unsafe {
-        libc::getsockopt(
-            stream.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            info.as_mut_ptr().cast(),
-            &mut length,
-        )
-    };
-    let microseconds = info[LEAST_ROUND_TRIP];
-    (1..u32::MAX).contains(&microseconds).then(|| Duration::from_micros(microseconds.into()))
+    TcpInfo::of(stream).least_round_trip()
 }
 
 impl Network {

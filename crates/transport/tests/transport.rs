@@ -1,5 +1,6 @@
 //! Links between hosts in one process, over real sockets.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use warpsim_catalog::HostId;
 use warpsim_transport::{
-    BindError, Channel, Credentials, Delivery, DialError, Hosts, LinkFailure, Mesh, Messenger, Mismatch,
-    Network, Secret,
+    BindError, Channel, Credentials, Delivery, DialError, EventLink, Hosts, LinkFailure, Mesh, Messenger,
+    Mismatch, Network, Secret,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -35,15 +36,15 @@ impl Pair {
         let identity = vec![("scenario".into(), scenario.into())];
         let network =
             Network::new(HostId(me), self.hosts.clone(), &Credentials::derive(&self.secret), identity);
-        Mesh { network: network.unwrap(), pending: Arc::default(), epoch: 1, timeout: TIMEOUT }
+        Mesh { network: network.unwrap(), kept: Arc::default(), epoch: 1, timeout: TIMEOUT }
     }
 
     /// Host 1, which host 0 dials.
     async fn listener(&self, scenario: &str) -> Mesh {
         let mesh = self.mesh(1, scenario);
-        let (network, pending) = (mesh.network.clone(), mesh.pending.clone());
+        let (network, kept) = (mesh.network.clone(), mesh.kept.clone());
         let listener = network.bind().await.unwrap();
-        tokio::spawn(network.serve(listener, move |from, _, link| pending.accept(1, from, link)));
+        tokio::spawn(network.serve(listener, move |from, _, link| kept.accept((from, 0), link)));
         mesh
     }
 
@@ -57,18 +58,95 @@ async fn dial(mesh: Mesh) -> Result<(), DialError> {
     mesh.network.dial(HostId(1), Channel::Bulk, TIMEOUT).await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn frames_arrive_whole_and_in_order() {
+/// Both ends of the link between two hosts, in an epoch.
+async fn begin_epoch(meshes: &[Mesh; 2], epoch: u64) -> [EventLink; 2] {
+    let [caller, callee] = meshes.clone().map(|mesh| Mesh { epoch, ..mesh });
+    tokio::try_join!(caller.open((HostId(1), 0)), callee.open((HostId(0), 0))).unwrap().into()
+}
+
+/// The link's socket, as a worker has it.
+fn stream_of(link: &EventLink) -> TcpStream {
+    TcpStream::from_std(link.as_fd().try_clone_to_owned().unwrap().into()).unwrap()
+}
+
+#[tokio::test]
+async fn a_link_outlives_epochs_and_each_gets_new_keys_and_none_of_the_last_ones_bytes() {
     let pair = Pair::new();
-    let (arrived, mut frames) = mpsc::unbounded_channel();
-    let (_sender, receiving) =
-        pair.listener("a").await.link(HostId(0), async { move |frame| arrived.send(frame).unwrap() });
-    let (sender, sending) = pair.mesh(0, "a").link(HostId(1), async { drop });
-    tokio::spawn(async { tokio::join!(receiving, sending) });
-    let frame = |n: usize| vec![n as u8; 1 + n * n * 50];
-    std::thread::spawn(move || (0..200).for_each(|n| sender.send(&frame(n))));
-    for n in 0..200 {
-        assert!(frames.recv().await == Some(frame(n)));
+    let (meshes, mut keys, mut addresses) =
+        ([pair.mesh(0, "a"), pair.listener("a").await], Vec::new(), Vec::new());
+    for (round, epoch) in [1, 2, 2, 4].into_iter().enumerate() {
+        let links = begin_epoch(&meshes, epoch).await;
+        let mut streams = links.each_ref().map(stream_of);
+        for (from, to) in [(0, 1), (1, 0)] {
+            assert!(
+                links[from].keys.sending == links[to].keys.receiving
+                    && !keys.contains(&links[from].keys.sending)
+            );
+            keys.push(links[from].keys.sending);
+            streams[from].write_u64(round as u64).await.unwrap();
+            assert_eq!(streams[to].read_u64().await.unwrap(), round as u64);
+            // The workers are killed with the socket full.
+            while streams[from].try_write(&[0xff; 9999]).is_ok() {}
+        }
+        addresses.push(streams[0].local_addr().unwrap());
+    }
+    assert!(addresses.iter().all(|address| *address == addresses[0]));
+}
+
+#[tokio::test]
+async fn ends_that_are_in_different_epochs_do_not_link_up_until_they_are_in_one() {
+    let pair = Pair::new();
+    let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+    let (caller, callee) = (&meshes[0], Mesh { epoch: 2, ..meshes[1].clone() });
+    tokio::select! {
+        _ = caller.open((HostId(1), 0)) => panic!("the caller has stopped waiting"),
+        _ = callee.open((HostId(0), 0)) => panic!("the callee has stopped waiting"),
+        () = tokio::time::sleep(Duration::from_millis(600)) => {}
+    }
+    let [caller, callee] = begin_epoch(&meshes, 3).await;
+    assert_eq!(caller.keys.sending, callee.keys.receiving);
+}
+
+#[tokio::test]
+async fn a_socket_that_an_earlier_epochs_workers_still_have_is_not_shared_with_them() {
+    let pair = Pair::new();
+    let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+    let meshes = meshes.map(|mesh| Mesh { timeout: Duration::from_secs(2), ..mesh });
+    for end in 0..2 {
+        let undead = begin_epoch(&meshes, 1).await.into_iter().nth(end).unwrap();
+        let (old, new) = (stream_of(&undead), stream_of(&begin_epoch(&meshes, 2).await[end]));
+        assert_ne!(
+            (old.local_addr().ok(), old.peer_addr().ok()),
+            (new.local_addr().ok(), new.peer_addr().ok())
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_its_peer_closes_fails_at_once_and_the_next_epoch_has_another() {
+    let pair = Pair::new();
+    let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+    let meshes = meshes.map(|mesh| Mesh { timeout: TIMEOUT * 100, ..mesh });
+    let [caller, callee] = begin_epoch(&meshes, 1).await;
+    let failure = tokio::spawn(meshes[0].watch(&caller));
+    tokio::task::yield_now().await;
+    meshes[1].kept.keep_only(&[]);
+    drop((caller, callee));
+    assert_eq!(tokio::time::timeout(TIMEOUT, failure).await.unwrap().unwrap(), LinkFailure::Closed);
+    begin_epoch(&meshes, 2).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_is_too_busy_to_read_is_not_unreachable() {
+    let pair = Pair::new();
+    let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+    let [caller, _callee] = begin_epoch(&meshes, 1).await;
+    let (mut stream, impatient) =
+        (stream_of(&caller), Mesh { timeout: Duration::from_millis(400), ..meshes[0].clone() });
+    tokio::select! {
+        _ = stream.write_all(Vec::leak(vec![0; 64 << 20])) => panic!("nothing reads it"),
+        failure = impatient.watch(&caller) => panic!("{failure:?}"),
+        () = tokio::time::sleep(Duration::from_secs(2)) => {}
     }
 }
 
@@ -77,7 +155,7 @@ async fn a_peer_that_is_connected_but_silent_is_unreachable() {
     let pair = Pair::new();
     pair.listener("a").await;
     let mesh = Mesh { timeout: Duration::from_millis(200), ..pair.mesh(0, "a") };
-    assert_eq!(mesh.link(HostId(1), async { drop }).1.await, LinkFailure::Unreachable);
+    assert_eq!(mesh.open((HostId(1), 0)).await.err(), Some(LinkFailure::Unreachable));
 }
 
 #[tokio::test]

@@ -88,7 +88,7 @@ impl Listener {
         let (messages, context) = (messenger.clone(), context.clone());
         tokio::spawn(network.clone().serve(port, move |from, channel, link| match channel {
             Channel::Control => messages.accept(from, link),
-            Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
+            Channel::Events(place) => context.event_links.accept((from, place), link),
             Channel::Bulk => _ = tokio::spawn(bulk_server::serve(context.clone(), from, link)),
             Channel::Join => {
                 let (mut link, context, welcome) = (link, context.clone(), latest_welcome.borrow().clone());

@@ -86,10 +86,12 @@ pub struct Tuning {
     /// A lone host may merge its blocks as for one worker, while its rounds are solo or a lookahead has fewer events than
     /// this. With zero it never does.
     pub thin_round: u64,
-    /// Whether envelopes for other hosts are compressed, which pays only on a slow network. Parcels always are.
+    /// Whether events for other hosts are sorted to compress them, which pays only on a slow network.
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,
+    /// Once it has no task left, it does so from this many on. Fewer wait for the link, which joins all workers' in one frame.
+    pub least_lanes: usize,
     /// A worker sorts its mail for blocks before the round ends, once it has so many events for each task.
     pub full_mailbox: usize,
     /// About how many nanoseconds a round takes, however few events it has.
@@ -126,6 +128,7 @@ impl Default for Tuning {
             thin_round: 80,
             compresses: true,
             full_lanes: 256 << 10,
+            least_lanes: 256 << 10,
             full_mailbox: 96,
             round_time: 10_000,
             move_time: 100,

@@ -5,7 +5,7 @@
 //! All else goes in *batches*. In a batch, each [`Entry`] is a [row] of numbers in the [table] for its form.
 //! Both ends of a connection keep a [`Dictionary`] of the model's links, with the last row that crossed each. A
 //! table is sorted by link, and only its differences from those rows are sent, [column by column](mod@column).
-//! Where the network is fast that is not worth its time, and tables are sent [plain].
+//! Where the network is fast, sorting is not worth its time, and both tables and parcels are sent [plain].
 //!
 //! A batch keeps no order, except that its anti-messages come first. An anti-message names its event by key
 //! alone, and a key can recur after a rollback. So an anti-message must go in a later batch than its own event,

@@ -1,7 +1,8 @@
 //! Packets and credits as they travel between hosts: in their narrow forms, many to a *parcel*.
 //!
 //! A parcel has the events of one lane for one host. It refers to nothing outside itself, so any worker can write one at
-//! any time, and a relay passes it on unread. Its contents are [compressed](super::lane), unless the lane's own bytes are fewer.
+//! any time, and a relay passes it on unread. Its contents are [sorted](super::lane) on a slow network and [plain] on a fast one,
+//! unless the lane's own bytes are fewer.
 //!
 //! ```text
 //! the tag of a parcel | its label | its contents
@@ -15,6 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::append::append;
 use super::entry::Malformed;
 use super::lane::LaneCoder;
+use super::plain;
 
 /// The first byte of a parcel.
 const TAG: u8 = 1;
@@ -42,6 +44,13 @@ impl Parcelled for warpsim_model::kernel::Refund {
     const LANE: Lane = Lane::Credits;
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Coding {
+    Raw,
+    Plain,
+    Sorted,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Label {
     /// The receiver of one of the events. All take the same route.
@@ -49,7 +58,7 @@ pub(crate) struct Label {
     /// The base of their times.
     pub base: Time,
     pub lane: Lane,
-    is_compressed: bool,
+    coding: Coding,
     events: usize,
     bytes: usize,
 }
@@ -78,6 +87,8 @@ impl<'frame> Parcel<'frame> {
 /// Writes and opens parcels. It keeps nothing between them but its memory.
 #[derive(Default)]
 pub(crate) struct Packer {
+    /// Whether it sorts what it writes. It reads every kind.
+    sorts: bool,
     coder: LaneCoder,
     compressed: Vec<u8>,
     /// The events of the last parcel that was opened, in words that are aligned for any.
@@ -85,26 +96,37 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
+    pub fn new(sorts: bool) -> Self {
+        Self { sorts, ..Self::default() }
+    }
+
     /// Appends events that all take one route to `frame`. They keep no order.
     pub fn write<T: Parcelled>(&mut self, events: &[T], base: Time, frame: &mut Vec<u8>) {
         for events in events.chunks(MOST_EVENTS) {
-            let words = <[u32]>::ref_from_bytes(events.as_bytes()).expect("a narrow event is whole words");
-            let addresses = events.iter().map(Narrow::address);
-            let links = addresses.map(|it| u64::from(it.to().0) << u16::BITS | u64::from(it.port()));
             self.compressed.clear();
-            self.coder.write(words, T::WORDS, links, &mut self.compressed);
-            let contents = std::cmp::min_by_key(events.as_bytes(), &self.compressed, |it| it.len());
-            let label = Label {
-                to: events[0].address().to(),
-                base,
-                lane: T::LANE,
-                is_compressed: contents.len() < size_of_val(events),
-                events: events.len(),
-                bytes: contents.len(),
+            let coding = if self.sorts { self.sort(events) } else { self.trim(events) };
+            let (coding, contents) = match self.compressed.len() < size_of_val(events) {
+                true => (coding, &self.compressed[..]),
+                false => (Coding::Raw, events.as_bytes()),
             };
+            let (to, bytes) = (events[0].address().to(), contents.len());
+            let label = Label { to, base, lane: T::LANE, coding, events: events.len(), bytes };
             append(&(TAG, label), frame);
             frame.extend_from_slice(contents);
         }
+    }
+
+    fn sort<T: Parcelled>(&mut self, events: &[T]) -> Coding {
+        let words = <[u32]>::ref_from_bytes(events.as_bytes()).expect("a narrow event is whole words");
+        let addresses = events.iter().map(Narrow::address);
+        let links = addresses.map(|it| u64::from(it.to().0) << u16::BITS | u64::from(it.port()));
+        self.coder.write(words, T::WORDS, links, &mut self.compressed);
+        Coding::Sorted
+    }
+
+    fn trim<T: Parcelled>(&mut self, events: &[T]) -> Coding {
+        plain::write(events, &mut self.compressed);
+        Coding::Plain
     }
 
     /// The events of a parcel of their lane. If that was garbled, so may they be.
@@ -112,10 +134,18 @@ impl Packer {
         let length = label.events * size_of::<T>();
         self.opened.resize(self.opened.len().max(length.div_ceil(size_of::<u64>())), 0);
         let bytes = &mut self.opened.as_mut_bytes()[..length];
-        match label.is_compressed {
-            false if contents.len() == length => bytes.copy_from_slice(contents),
+        match label.coding {
+            Coding::Raw if contents.len() == length => bytes.copy_from_slice(contents),
+            Coding::Plain => {
+                let mut rest = *contents;
+                let table = plain::Table::<T>::take(&mut rest)?;
+                if table.len() != label.events || !rest.is_empty() {
+                    return Err(Malformed::Framing);
+                }
+                table.read(<[T]>::mut_from_bytes(bytes).expect("they are aligned, and of the right length"));
+            }
             // No two events are the same, so each takes a bit at least. A short frame can't hold a vast number.
-            true if label.events <= 8 * contents.len() => {
+            Coding::Sorted if label.events <= 8 * contents.len() => {
                 let words = <[u32]>::mut_from_bytes(bytes).expect("a narrow event is whole words");
                 self.coder.read(contents, words, T::WORDS)?;
             }
@@ -144,9 +174,9 @@ mod tests {
         (0..count).map(packet).collect()
     }
 
-    fn write(packets: &[Arrival]) -> Vec<u8> {
+    fn write(packets: &[Arrival], sorts: bool) -> Vec<u8> {
         let mut frame = Vec::new();
-        Packer::default().write(packets, Time::ZERO, &mut frame);
+        Packer::new(sorts).write(packets, Time::ZERO, &mut frame);
         frame
     }
 
@@ -168,20 +198,25 @@ mod tests {
         for count in (1..40).chain([5000]) {
             for bits in [0, 1, 9, 13, 31, 32] {
                 let packets = packets(count, bits);
-                assert!(as_set(&read(&write(&packets)).unwrap()) == as_set(&packets));
+                assert!(
+                    [false, true]
+                        .map(|sorts| as_set(&read(&write(&packets, sorts)).unwrap()))
+                        .iter()
+                        .all(|it| *it == as_set(&packets))
+                );
             }
         }
     }
 
     #[test]
     fn a_compressed_packet_takes_a_byte_more_than_the_bits_that_vary_in_its_header_at_most() {
-        assert!(write(&packets(1000, 8)).len() < 1000 * (Arrival::WORDS - 2 + 1));
+        assert!(write(&packets(1000, 8), true).len() < 1000 * (Arrival::WORDS - 2 + 1));
     }
 
     #[test]
     fn a_compressed_parcel_that_is_cut_short_is_refused_and_a_garbled_one_causes_no_panic() {
-        let frame = write(&packets(40, 5));
-        for at in 1..frame.len() {
+        let frames = [false, true].map(|sorts| write(&packets(40, 5), sorts));
+        for (frame, at) in frames.iter().flat_map(|frame| (1..frame.len()).map(move |at| (frame, at))) {
             assert_eq!(read(&frame[..at]).err(), Some(Malformed::Framing));
             for flipped in [1, 0x80, 0xff, mix(at as u64) as u8] {
                 let mut garbled = frame.clone();

@@ -20,8 +20,6 @@ pub(super) struct Coders {
     /// The events in hand, by the host that they are for, and the hosts that have any.
     by_host: Vec<NarrowMail>,
     hosts: Vec<usize>,
-    /// See [`Tuning::full_lanes`].
-    full_lanes: usize,
     frame: Vec<u8>,
 }
 
@@ -29,10 +27,9 @@ impl Coders {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             codec: Codec::new(tuning.compresses),
-            packer: Packer::default(),
+            packer: Packer::new(tuning.compresses),
             by_host: Vec::new(),
             hosts: Vec::new(),
-            full_lanes: tuning.full_lanes,
             frame: Vec::new(),
         }
     }
@@ -79,18 +76,18 @@ impl Coders {
         list
     }
 
-    /// Sends those lanes of a worker's `mail` of this round that are full, while they are in its cache and other blocks
-    /// have yet to run. Returns how many bytes that took.
+    /// Sends those lanes of a worker's `mail` of this round that have at `least` so many bytes, while they are in its
+    /// cache and other blocks have yet to run. Returns how many bytes that took.
     pub fn send_early<E: Copy>(
         &mut self,
         mail: &mut [Mailbox<E>],
-        plan: &RoundPlan,
+        (plan, least): (&RoundPlan, usize),
         transport: &mut impl Transport,
     ) -> usize {
         let (mut frame, mut bytes) = (std::mem::take(&mut self.frame), 0);
         for (mailbox, &channel) in mail.iter_mut().zip(plan.routes.channels()) {
             let NarrowMail { arrivals, refunds } = &mailbox.narrow;
-            let is_full = size_of_val(&arrivals[..]) + size_of_val(&refunds[..]) >= self.full_lanes;
+            let is_full = size_of_val(&arrivals[..]) + size_of_val(&refunds[..]) >= least;
             if is_full && !mailbox.has_anti_messages() {
                 self.pack([&mailbox.narrow].into_iter(), (&plan.routes, plan.base), &mut frame);
                 mailbox.narrow.arrivals.clear();

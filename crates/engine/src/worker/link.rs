@@ -10,6 +10,7 @@ use super::export::Coders;
 use super::transport::{Transport, send_frame};
 use crate::gvt::{Grid, Report};
 use crate::round::mailbox::{AntiMessage, Mailbox, Mailed};
+use crate::round::options::Tuning;
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::wire::{Codec, Dictionary, Entry, Lane, Malformed, Packer, Parcel};
 
@@ -151,6 +152,7 @@ pub(super) struct Inbound<'a, M: Model> {
     pub model: &'a M,
     pub link_task: usize,
     pub plan: &'a RoundPlan,
+    pub tuning: &'a Tuning,
     pub output: &'a mut RoundOutput<M>,
 }
 
@@ -229,6 +231,7 @@ impl<M: Model> Inbound<'_, M> {
             for_blocks.push_narrow(event, time, plan.base);
         }
         self.output.report.floor = floor;
+        self.output.mail.sort(self.tuning.full_mailbox * plan.tasks, plan.tasks, routes);
         Ok(())
     }
 }

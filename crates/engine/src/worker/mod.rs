@@ -42,7 +42,7 @@ use link::Inbound;
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
-pub use transport::{NoPeers, Transport};
+pub use transport::{NoPeers, Transport, has_report};
 use warpsim_model::kernel::{Key, Rows};
 use warpsim_model::{LpId, Model, Output, Time};
 
@@ -225,11 +225,14 @@ impl<'p, M: Model> Worker<'p, M> {
                 }
                 Phase::Sending => {
                     self.phase = Phase::Claiming;
-                    if self.send_early(transport) {
+                    if self.send_early(self.pool.setup.tuning.full_lanes, transport) {
                         return Ok(Step::Worked(Work::Messaging));
                     }
                 }
-                Phase::Reporting => return self.report(),
+                Phase::Reporting => match self.send_early(self.pool.setup.tuning.least_lanes, transport) {
+                    true => return Ok(Step::Worked(Work::Messaging)),
+                    false => return self.report(),
+                },
                 Phase::Opening(None) if !self.has_awaited_frames(transport) => return Ok(Step::AwaitsFrames),
                 Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
@@ -258,7 +261,7 @@ impl<'p, M: Model> Worker<'p, M> {
                     link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
                         as u64;
                 let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
-                let inbound = Inbound { model, link_task: *task, plan, output };
+                let inbound = Inbound { model, link_task: *task, plan, tuning: &pool.setup.tuning, output };
                 link.import(inbound, &mut self.coders, transport)?;
                 output.first_imported = output.report.floor;
                 output.report.floor = floor.min(output.first_imported);
@@ -362,13 +365,11 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
-    /// Says whether it had anything to send.
-    fn send_early(&mut self, transport: &mut impl Transport) -> bool {
-        let Access { control, output, .. } = self.participant.access().expect("it has just had a task");
-        let bytes = match control.plan.may_send_early {
-            true => self.coders.send_early(output.mail.boxes(&control.plan.routes), &control.plan, transport),
-            false => 0,
-        };
+    /// Says whether it had at `least` so many bytes for any link.
+    fn send_early(&mut self, least: usize, transport: &mut impl Transport) -> bool {
+        let access = self.participant.access().filter(|it| it.control.plan.may_send_early);
+        let Some(Access { control: Coordinator { plan, .. }, output, .. }) = access else { return false };
+        let bytes = self.coders.send_early(output.mail.boxes(&plan.routes), (plan, least), transport);
         output.report.frame_bytes += bytes as u64;
         bytes > 0
     }

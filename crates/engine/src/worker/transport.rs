@@ -35,6 +35,11 @@ impl Transport for NoPeers {
     }
 }
 
+/// Whether a frame has a report, without which the peer can't go on.
+pub fn has_report(frame: &[u8]) -> bool {
+    frame.last() > Some(&0)
+}
+
 /// Ends a frame, sends it, and leaves it empty. Returns its length.
 pub(super) fn send_frame(
     channel: usize,

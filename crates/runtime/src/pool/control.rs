@@ -14,7 +14,7 @@ use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 
 use crate::worker::waiting::CorePolicy;
-use crate::{Job, PausePoint, Progress, WorkerResult, WorkerStats};
+use crate::{ChannelKeys, Job, PausePoint, Progress, WorkerResult, WorkerStats};
 
 /// The argument with which the program is started to make a host's workers. It should then call
 /// [`Template::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
@@ -39,6 +39,8 @@ pub(crate) struct WorkerConfig {
     pub start: Time,
     pub host_pid: u32,
     pub region: PathBuf,
+    /// Those of each channel. The channels' sockets are sent next, in the same order.
+    pub keys: Vec<ChannelKeys>,
 }
 
 /// What a worker tells its host.

@@ -8,7 +8,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ExitStatus};
@@ -29,7 +29,8 @@ use crate::pool::control::{self, WorkerConfig};
 use crate::pool::seat;
 use crate::worker::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
-    MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits,
+    ChannelSocket, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog,
+    WatchdogLimits,
 };
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
@@ -98,7 +99,10 @@ impl Drop for WorkerProcess {
 
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
 /// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
-pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
+pub(crate) fn start_workers(
+    config: &WorkerConfig,
+    channels: &[ChannelSocket],
+) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     process::set_child_subreaper(Some(process::getpid()))?;
     let (mut template, socket) = spawn_copy(WORKER_COMMAND, None)?;
     let (built, news) = mpsc::channel::<()>();
@@ -111,6 +115,7 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
             .spawn_scoped(scope, move || kill_if_stuck(pid, &news, LONGEST_WAIT, was_blocked))
             .map_err(explain_refusal)?;
         control::write(&socket, config)?;
+        channels.iter().try_for_each(|channel| send_socket(&socket, [0; 2], channel.socket.as_fd()))?;
         // If the template has ended instead, its status will say why.
         _ = (&socket).read_exact(&mut [0]);
         _ = built.send(());
@@ -196,22 +201,24 @@ pub(crate) fn kill_if_stuck(
 /// The next worker that the template has forked, with its number, unless it has ended. The socket to the worker is missing if this
 /// process can open no more files.
 fn receive_worker(template: &UnixStream) -> io::Result<Option<(u32, WorkerProcess, Option<UnixStream>)>> {
-    let (mut pid, mut number, mut room) = ([0; 4], [0; 4], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
+    let ([pid, number], socket) = receive_socket(template)?;
+    let worker = Pid::from_raw(pid as i32).map(|pid| WorkerProcess { pid, status: None });
+    Ok(worker.map(|worker| (number, worker, socket.map(UnixStream::from))))
+}
+
+/// The two numbers and the socket that [`send_socket`] has sent. The numbers are zero if the sender has ended.
+pub(crate) fn receive_socket(from: &UnixStream) -> io::Result<([u32; 2], Option<OwnedFd>)> {
+    let (mut numbers, mut room) = ([[0; 4]; 2], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
     let mut ancillary = RecvAncillaryBuffer::new(&mut room);
     rustix::io::retry_on_intr(|| {
-        net::recvmsg(
-            template,
-            &mut [IoSliceMut::new(&mut pid), IoSliceMut::new(&mut number)],
-            &mut ancillary,
-            RecvFlags::CMSG_CLOEXEC,
-        )
+        let message = &mut [IoSliceMut::new(numbers.as_flattened_mut())];
+        net::recvmsg(from, message, &mut ancillary, RecvFlags::CMSG_CLOEXEC)
     })?;
     let socket = ancillary.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmRights(mut sockets) => sockets.next(),
         _ => None,
     });
-    let worker = Pid::from_raw(i32::from_le_bytes(pid)).map(|pid| WorkerProcess { pid, status: None });
-    Ok(worker.map(|worker| (u32::from_le_bytes(number), worker, socket.map(UnixStream::from))))
+    Ok((numbers.map(u32::from_le_bytes), socket))
 }
 
 /// For the template: forks the workers of this many seats. In each of them it returns its number and its socket to the
@@ -273,7 +280,7 @@ fn fork_each(
             rustix::stdio::dup2_stdin(&ours)?;
             return Ok(Some((number, ours)));
         };
-        send_worker(host, number, pid, &theirs)?;
+        send_socket(host, [pid.as_raw_nonzero().get() as u32, number as u32], theirs.as_fd())?;
     }
     Ok(None)
 }
@@ -302,13 +309,13 @@ fn fork_or_exit() -> io::Result<Option<Pid>> {
     }
 }
 
-fn send_worker(host: &UnixStream, number: usize, pid: Pid, socket: &UnixStream) -> io::Result<()> {
-    let (sockets, mut room) = ([socket.as_fd()], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
+fn send_socket(to: &UnixStream, numbers: [u32; 2], socket: BorrowedFd) -> io::Result<()> {
+    let (sockets, mut room) = ([socket], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
     let mut ancillary = SendAncillaryBuffer::new(&mut room);
-    let message = [pid.as_raw_nonzero().get().to_le_bytes(), (number as u32).to_le_bytes()];
+    let message = numbers.map(u32::to_le_bytes);
     ancillary.push(SendAncillaryMessage::ScmRights(&sockets));
     rustix::io::retry_on_intr(|| {
-        net::sendmsg(host, &[IoSlice::new(message.as_flattened())], &mut ancillary, SendFlags::empty())
+        net::sendmsg(to, &[IoSlice::new(message.as_flattened())], &mut ancillary, SendFlags::empty())
     })?;
     Ok(())
 }

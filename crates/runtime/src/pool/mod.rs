@@ -3,18 +3,16 @@
 pub(crate) mod aggregator;
 pub(crate) mod control;
 pub(crate) mod fork;
-pub(crate) mod gateway;
 pub(crate) mod pool_event;
 pub(crate) mod seat;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
 
 use warpsim_engine::current_event::Call;
-use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism, Options};
 use warpsim_model::Time;
@@ -25,11 +23,12 @@ use crate::metrics::starvation;
 use crate::pool::aggregator::Aggregator;
 use crate::pool::control::WorkerConfig;
 use crate::pool::fork::WorkerProcess;
-use crate::pool::gateway::Gateway;
 use crate::pool::seat::SeatWorkers;
 use crate::shared::Region;
 use crate::worker::waiting::{CorePolicy, OnMachine};
-use crate::{Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats};
+use crate::{
+    ChannelSocket, Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats,
+};
 
 /// What a [`WorkerPool`] is started with.
 pub struct PoolConfig {
@@ -51,11 +50,15 @@ pub struct PoolConfig {
     pub reports_load: bool,
     /// Where to go on from: at least the shards that overlap this host's LPs.
     pub checkpoint: Option<Checkpoint>,
+    /// One for each of the plan's channels to other hosts, in their order.
+    pub channels: Vec<ChannelSocket>,
 }
 
 /// The worker processes, which are killed when this is dropped.
 pub struct WorkerPool {
     workers: Vec<WorkerProcess>,
+    /// They are dropped after the workers, since the next epoch may then use them.
+    _channels: Vec<ChannelSocket>,
     watchdogs: Vec<Watchdog>,
     /// How often they have been checked.
     checks: usize,
@@ -68,8 +71,7 @@ pub struct WorkerPool {
 /// What a pool shares with its threads.
 struct Shared {
     region: Region,
-    gateway: Gateway,
-    grid: Grid,
+    is_stopped: AtomicBool,
     /// The worker that has each [seat](seat).
     seated: Vec<AtomicUsize>,
 }
@@ -82,27 +84,9 @@ impl Shared {
     }
 }
 
-/// Where frames from other hosts are handed in, from any thread.
-#[derive(Clone)]
-pub struct FrameInbox(Arc<Shared>);
-
-impl FrameInbox {
-    /// Hands in the next frame from the host with rank `peer`.
-    pub fn deliver(&self, peer: usize, mut frame: Vec<u8>) {
-        let place = frame.pop().unwrap_or_default();
-        self.0.gateway.deliver(&self.0.region, self.0.grid.channel(peer, place.into()), frame);
-    }
-}
-
 impl WorkerPool {
-    /// Starts the workers, and the gateway if there are other hosts. `send_frame` is given the gateway's
-    /// frames with the rank of the host to take them to, in order; `emit` is given the pool's events. Both are
-    /// called from other threads.
-    pub fn start(
-        config: PoolConfig,
-        mut send_frame: impl FnMut(usize, &[u8]) + Send + 'static,
-        emit: impl FnMut(PoolEvent) + Send + 'static,
-    ) -> io::Result<Self> {
+    /// Starts the workers. `emit` is given the pool's events, from other threads.
+    pub fn start(config: PoolConfig, emit: impl FnMut(PoolEvent) + Send + 'static) -> io::Result<Self> {
         let PoolConfig {
             job,
             plan,
@@ -113,10 +97,10 @@ impl WorkerPool {
             workers_on_machine,
             reports_load,
             checkpoint,
+            channels,
         } = config;
         let (seats, memory_kills) = (plan.workers(), memory::kills());
-        let grid = plan.grid();
-        let region = Region::create(seats, grid.channels(plan.rank))?;
+        let region = Region::create(seats)?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
         let cores = CorePolicy::new(&plan, options.tuning.compresses, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
@@ -132,18 +116,19 @@ impl WorkerPool {
             start,
             host_pid,
             region: region.path(),
+            keys: channels.iter().map(|channel| channel.keys).collect(),
         };
-        let (processes, sockets): (_, Vec<_>) = fork::start_workers(&config)?.into_iter().unzip();
+        let (processes, sockets): (_, Vec<_>) = fork::start_workers(&config, &channels)?.into_iter().unzip();
         let pool = Self {
             workers: processes,
+            _channels: channels,
             watchdogs: (0..workers)
                 .map(|_| Watchdog::new(config.options.optimism != Optimism::None))
                 .collect(),
             checks: 0,
             shared: Arc::new(Shared {
-                gateway: Gateway::new(&region),
+                is_stopped: AtomicBool::new(false),
                 region,
-                grid,
                 seated: (0..seats).map(AtomicUsize::new).collect(),
             }),
             aggregator: Arc::new(Aggregator::new(seats, emit)),
@@ -162,15 +147,6 @@ impl WorkerPool {
         }
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
-            let shared = pool.shared.clone();
-            // A peer's channels share one connection, so a frame's last byte says which channel it belongs to.
-            let send_by_channel = move |channel, frame: &mut Vec<u8>| {
-                let (peer, place) = grid.peer_of(channel);
-                frame.push(place as u8);
-                send_frame(peer, frame);
-            };
-            let serve = move || shared.gateway.serve(&shared.region, send_by_channel);
-            thread::Builder::new().name("gateway".into()).spawn(serve).map_err(explain_refusal)?;
         }
         Ok(pool)
     }
@@ -200,7 +176,7 @@ impl WorkerPool {
     fn start_starvation_monitor(&self) -> io::Result<()> {
         let (shared, aggregator, pids) = (self.shared.clone(), self.aggregator.clone(), self.pids());
         let monitor = move || {
-            let is_over = || shared.gateway.is_stopped() || aggregator.is_anyone_done();
+            let is_over = || shared.is_stopped.load(Relaxed) || aggregator.is_anyone_done();
             starvation::monitor(&shared.region, &pids, is_over, |state| {
                 aggregator.emit(PoolEvent::Starved(state))
             });
@@ -223,9 +199,9 @@ impl WorkerPool {
         self.aggregator.stats()
     }
 
-    /// Where to hand in frames.
-    pub fn inbox(&self) -> FrameInbox {
-        FrameInbox(self.shared.clone())
+    /// The bytes and the frames that the workers have sent to other hosts since this was last asked.
+    pub fn take_sent(&self) -> (u64, u64) {
+        self.shared.region.take_sent()
     }
 
     /// Looks for a worker that is stopped, stuck in a handler, or has died unheard. Call it now and then.
@@ -297,7 +273,7 @@ impl Drop for Storing {
 impl Drop for WorkerPool {
     fn drop(&mut self) {
         self.aggregator.close();
-        self.shared.gateway.stop(&self.shared.region);
+        self.shared.is_stopped.store(true, Relaxed);
         // Dropping each would wait for it to die before killing the next.
         self.workers.iter().for_each(WorkerProcess::kill);
     }

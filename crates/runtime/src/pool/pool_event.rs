@@ -35,7 +35,7 @@ pub enum PoolEvent {
     Panicked(String),
     /// A [fast path](warpsim_engine::worker::FastPathFailure) has failed by this time, so this epoch can't go on.
     FastPathFailed(Time),
-    /// A worker or the gateway has failed, and this epoch can't go on.
+    /// A worker has failed, and this epoch can't go on.
     Failed {
         /// Which worker, if it was one.
         worker: Option<usize>,

@@ -39,11 +39,6 @@ impl<W: FutexWord> Futex<'_, W> {
         self.0.get() != AWAKE
     }
 
-    /// Wakes the thread, after what it waits for has been written.
-    pub fn wake(&self) {
-        Self::wake_some([self.0].into_iter().map(Futex), Sleep::Deep, 1);
-    }
-
     /// Wakes threads that sleep no deeper than `depth`, until at least `wanted` of them are awake.
     pub fn wake_some(futexes: impl Iterator<Item = Self> + Clone, depth: Sleep, wanted: usize) {
         W::fence();
@@ -137,7 +132,7 @@ mod tests {
                 let shared = shared.clone();
                 move || {
                     shared.1.store(true, Relaxed);
-                    Futex(&shared.0).wake();
+                    Futex::wake_some([&shared.0].into_iter().map(Futex), Sleep::Light, 1);
                 }
             });
             Futex(&shared.0).sleep(Sleep::Light, Duration::MAX, || shared.1.load(Relaxed));

@@ -1,7 +1,7 @@
 //! The memory that a host's processes share.
 //!
 //! The workers keep the simulation in a [`SharedHeap`], which the host's own process never sees. It shares a
-//! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each channel, and a few counters.
+//! [`Region`] with them: a [`Futex`] to wake each, and a few counters.
 
 mod arena;
 mod checkpoint_request;
@@ -9,32 +9,26 @@ mod futex;
 mod granules;
 pub(crate) mod heap;
 mod mapping;
-mod ring;
-mod word;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering, fence};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(crate) use checkpoint_request::CheckpointRequest;
 pub(crate) use futex::{Futex, Sleep};
 pub(crate) use granules::{AddressSpace, shared_slice};
 pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
-pub(crate) use ring::Ring;
 use warpsim_engine::current_event::CurrentEvent;
-use word::LINE;
 
-/// What all of a host's rings may take.
-const RING_BUDGET: usize = 16 << 20;
-/// The longest message in a ring.
-pub(crate) const CHUNK_BYTES: usize = 32 << 10;
+/// Words in a pair of cache lines, which is what processors fetch together.
+const LINE: usize = 16;
 
-/// The host's counters, each on a line of its own. Then comes a line for each worker, and then the rings.
+/// The host's counters, each on a line of its own. Then comes a line for each worker.
 enum Line {
     CheckpointRequest,
     Crowding,
-    Receiver,
+    Frames,
     Progress,
     LoadReading,
     FirstWorker,
@@ -44,20 +38,17 @@ enum Line {
 pub(crate) struct Region {
     mapping: Mapping,
     workers: usize,
-    /// The channels by which this host exchanges frames, ascending.
-    channels: Vec<usize>,
 }
 
 impl Region {
-    pub fn create(workers: usize, channels: Vec<usize>) -> io::Result<Self> {
-        let rings = if channels.is_empty() { 0 } else { channels.len() + 1 };
-        let words = (Line::FirstWorker as usize + workers) * LINE + rings * ring_words(channels.len());
-        Ok(Self { mapping: Mapping::create((workers + 1) * 2 * LINE, words)?, workers, channels })
+    pub fn create(workers: usize) -> io::Result<Self> {
+        let words = (Line::FirstWorker as usize + workers) * LINE;
+        Ok(Self { mapping: Mapping::create(workers * 2 * LINE, words)?, workers })
     }
 
     /// Opens the region that another process [offers](Self::path).
-    pub fn open(path: &Path, workers: usize, channels: Vec<usize>) -> io::Result<Self> {
-        Ok(Self { mapping: Mapping::open(path, (workers + 1) * 2 * LINE)?, workers, channels })
+    pub fn open(path: &Path, workers: usize) -> io::Result<Self> {
+        Ok(Self { mapping: Mapping::open(path, workers * 2 * LINE)?, workers })
     }
 
     pub fn path(&self) -> PathBuf {
@@ -68,18 +59,9 @@ impl Region {
         self.workers
     }
 
-    pub fn channels(&self) -> &[usize] {
-        &self.channels
-    }
-
     /// What a worker sleeps on.
     pub fn futex(&self, worker: usize) -> Futex<'_> {
         Futex(&self.mapping.futexes()[worker * 2 * LINE])
-    }
-
-    /// What the thread that passes on the workers' frames sleeps on.
-    pub fn gateway(&self) -> Futex<'_> {
-        self.futex(self.workers)
     }
 
     /// See [`Futex::wake_some`].
@@ -87,16 +69,16 @@ impl Region {
         Futex::wake_some((0..self.workers).map(|worker| self.futex(worker)), depth, wanted);
     }
 
-    /// The last worker to wait for frames.
-    pub fn receiver(&self) -> &AtomicU64 {
-        &self.line(Line::Receiver as usize)[0]
+    /// Notes that a frame of so many bytes is being sent.
+    pub fn count_frame(&self, bytes: usize) {
+        let line = self.line(Line::Frames as usize);
+        line[0].fetch_add(bytes as u64, Relaxed);
+        line[1].fetch_add(1, Relaxed);
     }
 
-    /// Wakes that worker, after a frame has been pushed.
-    pub fn wake_receiver(&self) {
-        fence(Ordering::SeqCst);
-        let receiver = self.futex(self.receiver().load(Ordering::Relaxed) as usize);
-        receiver.wake();
+    /// The bytes and the frames that have been sent since this was last asked.
+    pub fn take_sent(&self) -> (u64, u64) {
+        [0, 1].map(|word| self.line(Line::Frames as usize)[word].swap(0, Relaxed)).into()
     }
 
     pub fn checkpoint_request(&self) -> CheckpointRequest<'_> {
@@ -134,7 +116,7 @@ impl Region {
 
     /// The nanoseconds for which the whole host has waited for frames.
     pub fn awaited_nanoseconds(&self) -> &AtomicU64 {
-        &self.line(Line::Receiver as usize)[1]
+        &self.line(Line::Frames as usize)[2]
     }
 
     /// Where a worker records which event it is handling, for the watchdog.
@@ -152,35 +134,8 @@ impl Region {
         &self.line(Line::FirstWorker as usize + worker)[LINE - 2]
     }
 
-    /// The frames for all channels.
-    pub fn outgoing(&self) -> Ring<'_> {
-        self.ring(self.channels.len())
-    }
-
-    /// The frames from one.
-    pub fn incoming(&self, channel: usize) -> Ring<'_> {
-        self.ring(self.channels.binary_search(&channel).expect("frames come only by the host's channels"))
-    }
-
     #[inline]
     fn line(&self, line: usize) -> &[AtomicU64] {
         &self.mapping.words()[line * LINE..][..LINE]
     }
-
-    fn ring(&self, index: usize) -> Ring<'_> {
-        let (first, words) =
-            ((Line::FirstWorker as usize + self.workers) * LINE, ring_words(self.channels.len()));
-        Ring::new(&self.mapping.words()[first + index * words..][..words])
-    }
-}
-
-fn ring_words(channels: usize) -> usize {
-    let bytes = (RING_BUDGET / (channels + 1)).clamp(8 * CHUNK_BYTES, 4 << 20);
-    ring::HEADER + (1 << (bytes / 8).ilog2())
-}
-
-/// Zeroed words for a `loom` test.
-#[cfg(test)]
-fn loom_words(count: usize) -> std::sync::Arc<[loom::sync::atomic::AtomicU64]> {
-    (0..count).map(|_| loom::sync::atomic::AtomicU64::new(0)).collect()
 }

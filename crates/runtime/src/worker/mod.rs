@@ -6,7 +6,7 @@ pub(crate) mod waiting;
 
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -22,9 +22,9 @@ use crate::metrics::memory_gauge::MemoryGauge;
 use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::metrics::timeline::Timeline;
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
-use crate::pool::gateway::WorkerTransport;
 use crate::pool::{fork, seat};
 use crate::shared::{AddressSpace, Region, SharedHeap, Sleep};
+use crate::sockets::{Sockets, WorkerTransport};
 use crate::worker::waiting::Waiter;
 use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
 
@@ -48,6 +48,8 @@ type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 pub struct Template {
     host: UnixStream,
     config: WorkerConfig,
+    /// The socket of each channel to other hosts.
+    sockets: Vec<OwnedFd>,
 }
 
 impl Template {
@@ -58,7 +60,9 @@ impl Template {
         let config: WorkerConfig = control::read(&host)?;
         fork::die_with(config.host_pid)?;
         threads::confine_rayon()?;
-        Ok(Self { host, config })
+        let receive = |_| fork::receive_socket(&host)?.1.ok_or(rustix::io::Errno::MFILE.into());
+        let sockets = config.keys.iter().map(receive).collect::<io::Result<_>>()?;
+        Ok(Self { host, config, sockets })
     }
 
     /// The scenario to run.
@@ -70,8 +74,7 @@ impl Template {
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
         let (config, layout) = (&self.config, model.layout());
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
-        let region: &Region =
-            Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
+        let region: &Region = Box::leak(Box::new(Region::open(&config.region, seats)?));
         let is_roomy = config.options.memory >= ROOMY;
         let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
         let layers = plan.has_peers().then(|| plan.owners.layers(model)).flatten();
@@ -79,6 +82,8 @@ impl Template {
             Pool::with_layers((&layout, layers.as_ref()), plan, grid, &config.options, config.start)
         })?;
         drop((layout, layers));
+        let sockets = self.sockets.into_iter().zip(config.keys.iter().copied());
+        let sockets: &Sockets = heap.leak(seats, || Sockets::new(grid.channels(plan.rank), sockets))?;
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
         let enter_arena = |arena, zone: Option<usize>| match zone.filter(|_| is_roomy) {
@@ -116,6 +121,7 @@ impl Template {
                     region,
                     me,
                     worker,
+                    transport: WorkerTransport::new(sockets, region, me),
                     waiter: Waiter::new(region, me, config.cores),
                     random: Random::new(std::process::id().into(), me as u64),
                     forked,
@@ -157,6 +163,7 @@ struct Seat<'a, M: Model> {
     region: &'a Region,
     me: usize,
     worker: Worker<'a, M>,
+    transport: WorkerTransport<'a>,
     waiter: Waiter<'a>,
     random: Random,
     /// When the workers were forked, and when the host is next told what this seat has done.
@@ -182,10 +189,9 @@ impl<M: Model> Seat<'_, M> {
         self.waiter.begin_shift();
         self.time.idle += self.stopwatch.lap();
         let shift_ends = (self.workers_in_seat() > 1).then(|| self.stopwatch.last() + seat::SHIFT);
-        let (mut transport, mut may_steal) =
-            (WorkerTransport { region: self.region, worker: self.me }, false);
+        let mut may_steal = false;
         loop {
-            let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
+            let step = self.worker.step(&mut self.transport, may_steal || self.waiter.steals_at_once());
             let step = step.or_else(|error| match error {
                 BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
                 // A wrong guess may have sent an event that breaks the model's layers, or that can't be unpacked.
@@ -208,8 +214,10 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::AwaitsFrames => {
                     self.time.gvt += self.stopwatch.lap();
-                    self.region.receiver().store(self.me as u64, Relaxed);
-                    self.waiter.wait(self.stopwatch.last(), || self.worker.has_awaited_frames(&transport));
+                    let Self { worker, transport, waiter, stopwatch, .. } = self;
+                    waiter.wait_for_frames(stopwatch.last(), transport, || {
+                        worker.has_awaited_frames(transport)
+                    });
                     self.region
                         .awaited_nanoseconds()
                         .fetch_add(self.record_wait().as_nanos() as u64, Relaxed);
@@ -235,6 +243,7 @@ impl<M: Model> Seat<'_, M> {
     }
 
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
+        self.transport.finish();
         let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
             match ledger.output.take_rows() {
@@ -258,6 +267,7 @@ impl<M: Model> Seat<'_, M> {
 
     /// Records the time of a step, and passes on the rows that it committed.
     fn record_work(&mut self, work: Work) -> io::Result<()> {
+        self.transport.sockets.flush();
         // Those of finishing the LPs wait for the result, so that each worker packs its own.
         if work != Work::Saving {
             self.send_rows(CELLS_IN_A_BATCH)?;
@@ -390,6 +400,7 @@ impl<M: Model> Seat<'_, M> {
 
     /// Sleeps for a moment. Holding up the worker that is to open the next round holds up every other.
     fn hold_up_the_host(&mut self) {
+        self.transport.sockets.flush();
         self.time.gvt += self.stopwatch.lap();
         self.waiter.sleep(Sleep::Deep, HOLD_UP, || false);
         self.time.idle += self.stopwatch.lap();

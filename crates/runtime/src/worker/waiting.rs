@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
 
 use crate::shared::{Region, Sleep};
+use crate::sockets::WorkerTransport;
 
 /// How long workers with cores of their own spin. On a lone host, a longer wait means that one of them has
 /// stalled; in a cluster, that they are waiting for the network, which needs the cores.
@@ -161,6 +162,25 @@ impl<'r> Waiter<'r> {
         }
         if !is_ready() {
             self.sleep(Sleep::Light, Duration::from_secs(1), is_ready);
+        }
+    }
+
+    /// Waits until the frames of other hosts have come, as `is_ready` says. It may return early.
+    pub fn wait_for_frames(
+        &mut self,
+        now: Instant,
+        transport: &WorkerTransport,
+        is_ready: impl Fn() -> bool,
+    ) {
+        let is_crowded = self.region.crowded_workers().load(Relaxed) > 0;
+        let flush_and_look = || {
+            transport.sockets.flush();
+            is_ready()
+        };
+        if is_crowded || !spin(now, self.spin, flush_and_look) {
+            let start = Instant::now();
+            transport.wait();
+            self.slept += start.elapsed();
         }
     }
 
