@@ -23,6 +23,8 @@ use crate::{Action, AuthorityKind, Config, Failure, HostId, Member, Pids, Plan, 
 /// The interval between checkpoints is this many times the cost of one. A lone machine fails far less often.
 const INTERVAL_OVER_COST: u32 = 13;
 const INTERVAL_OVER_COST_ALONE: u32 = 100;
+/// A cluster in which nothing has failed comes to that too, by intervals of this many times its age.
+const INTERVAL_OVER_CALM: u32 = 5;
 
 pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
@@ -454,7 +456,13 @@ impl Epoch {
             (None, 1) => timeouts::FIRST_CHECKPOINT_ALONE,
             (None, _) => timeouts::FIRST_CHECKPOINT,
             (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
-            (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
+            (Some(cost), _) => {
+                let is_calm = self.plan.recoveries == 0 && self.plan.moves == 0;
+                let calm = self.requested.filter(|_| is_calm).map_or(Duration::ZERO, |at| at - self.began);
+                let [least, most] =
+                    [INTERVAL_OVER_COST, INTERVAL_OVER_COST_ALONE].map(|it| cost.saturating_mul(it));
+                calm.saturating_mul(INTERVAL_OVER_CALM).clamp(least, most)
+            }
         };
         let by_failures =
             cost.and_then(|cost| cx.me.failure_rate.best_interval(cx.now, cost)).unwrap_or(most);

@@ -71,6 +71,8 @@ pub struct EpochTask {
     pub plan: Arc<Plan>,
     /// How much longer it will wait for a peer.
     pub patience: Duration,
+    /// Whether all its peers have begun the epoch. From then on a link fails only if the peer's machine does not answer.
+    pub is_linked: bool,
     /// The time that its machine has cost lately, by starving the workers.
     pub starved: Duration,
     /// Checkpoint files that are not yet on all their disks.

@@ -248,9 +248,24 @@ fn a_machine_that_is_replaced_every_five_seconds_leaves_more_than_half_of_the_sp
 }
 
 #[test]
+fn a_cluster_soon_checkpoints_as_rarely_as_a_lone_host_until_something_fails() {
+    let mut world = World::new(1, Setup { checkpoint_every: None, end: Time::MAX, ..Setup::of(3) });
+    world.checkpoint_cost = SECOND / 10;
+    world.boot_all();
+    let commits_in = |world: &mut World, seconds: u32| {
+        let before = world.promises.records.len();
+        world.run_for(seconds * SECOND);
+        world.promises.records.len() - before
+    };
+    assert_eq!([2, 8, 20].map(|seconds| commits_in(&mut world, seconds)), [1, 1, 2]);
+    world.kill_worker(HostId(1));
+    assert!((14..=16).contains(&commits_in(&mut world, 20)));
+}
+
+#[test]
 fn the_interval_between_checkpoints_follows_their_cost_up_to_a_minute() {
     for (cost, seconds, commits) in
-        [(SECOND / 10, 20, 14..=16), (SECOND, 30, 3..=3), (9 * SECOND, 125, 3..=3)]
+        [(SECOND / 100, 20, 20..=20), (SECOND, 30, 2..=2), (9 * SECOND, 125, 3..=3)]
     {
         let mut world = World::new(1, Setup { checkpoint_every: None, ..Setup::of(3) });
         world.checkpoint_cost = cost;

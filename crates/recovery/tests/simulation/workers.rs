@@ -51,7 +51,7 @@ impl World {
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
         machine.process.as_mut().unwrap().epoch =
-            Some(EpochTask { plan, patience, starved, to_store, awaited, pieces: 0 });
+            Some(EpochTask { plan, patience, is_linked: false, starved, to_store, awaited, pieces: 0 });
         let input = match machine.sickness.filter(|_| has_workers) {
             Some(Sickness::DiskHangs) => return,
             Some(Sickness::WorkersCrash) => Input::Failed(epoch, Failure::Crashed("no workers".into())),
@@ -82,19 +82,25 @@ impl World {
         self.store_file(host, &plan);
         // No host has links to more than a hundred, but the work waits for all.
         let links = if host == plan.leader { usize::MAX } else { 100 };
-        let mut members =
+        let members =
             plan.members.iter().filter(|member| member.is_needed).take(links).map(|member| member.host);
-        let away = members.find(|&peer| {
+        let mut away = members.filter(|&peer| {
             !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });
+        let is_linked = self.machines[host.index()].task_in(plan.epoch).unwrap().is_linked;
+        let is_lost = |&peer: &HostId| {
+            !is_linked || !self.can_connect(host, peer) || self.machines[peer.index()].process.is_none()
+        };
+        let (is_held_up, lost) = (away.clone().next().is_some(), away.find(is_lost));
         let task = self.machines[host.index()].task_in(plan.epoch).unwrap();
-        if let Some(peer) = away {
+        task.is_linked |= !is_held_up;
+        if let Some(peer) = lost {
             task.patience = task.patience.saturating_sub(STEP);
             if task.patience.is_zero() {
                 self.tell(host, Input::Failed(plan.epoch, Failure::Unreachable(peer)));
                 self.report_broken_links(host, &plan);
             }
-        } else if host == plan.leader {
+        } else if host == plan.leader && !is_held_up {
             self.simulate(&plan);
         }
     }
