@@ -183,9 +183,8 @@ impl Firsts {
     #[inline(always)]
     fn note(&mut self, time: Time, is_exported: bool) {
         self.sent = self.sent.min(time);
-        if is_exported {
-            self.exported = self.exported.min(time);
-        }
+        // The time itself goes through a mask, or the compiler would branch on where the event goes.
+        self.exported = self.exported.min(Time(time.0 | u64::from(is_exported).wrapping_sub(1)));
     }
 }
 

@@ -57,7 +57,9 @@ impl Routes {
     #[inline(always)]
     pub fn mailboxes(&self) -> impl Fn(LpId) -> usize {
         let (task_of, links) = (self.finder(), self.links());
-        move |lp| if links == 0 { 0 } else { task_of(lp).min(links) }
+        // Whether an event leaves the host can't be foreseen, so it must take no branch.
+        let clamp = move |task: usize| std::hint::select_unpredictable(task < links, task, links);
+        move |lp| if links == 0 { 0 } else { clamp(task_of(lp)) }
     }
 
     /// How many of the first tasks are links.

@@ -8,8 +8,8 @@
 //! ```
 
 use super::bits::{Reader, Writer};
-use super::column;
 use super::entry::Malformed;
+use super::{column, gathering};
 
 /// So many rows decide whether a column is sent as differences.
 const SAMPLE: usize = 16;
@@ -111,13 +111,6 @@ impl LaneCoder {
     }
 }
 
-/// Each run of ones in `mask`, from the lowest, with the number of zeroes below it.
-fn runs(mut mask: u32) -> impl Iterator<Item = (u32, u32)> {
-    let mut ones = 0;
-    std::iter::from_fn(move || {
-        let start = (mask != 0).then(|| mask.trailing_zeros())?;
-        let (run, gap) = (mask & !mask.wrapping_add(1 << start), start - ones);
-        (mask, ones) = (mask ^ run, ones + (run >> start).trailing_ones());
-        Some((run, gap))
-    })
+fn runs(mask: u32) -> impl Iterator<Item = (u32, u32)> {
+    gathering::runs(mask.into()).map(|(run, gap)| (run as u32, gap))
 }

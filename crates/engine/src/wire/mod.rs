@@ -16,6 +16,7 @@ mod bits;
 mod codec;
 mod column;
 mod entry;
+mod gathering;
 mod lane;
 mod links;
 mod parcel;

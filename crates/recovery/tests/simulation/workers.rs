@@ -84,14 +84,14 @@ impl World {
         let links = if host == plan.leader { usize::MAX } else { 100 };
         let members =
             plan.members.iter().filter(|member| member.is_needed).take(links).map(|member| member.host);
-        let mut away = members.filter(|&peer| {
+        let away = Vec::from_iter(members.filter(|&peer| {
             !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
-        });
+        }));
         let is_linked = self.machines[host.index()].task_in(plan.epoch).unwrap().is_linked;
         let is_lost = |&peer: &HostId| {
             !is_linked || !self.can_connect(host, peer) || self.machines[peer.index()].process.is_none()
         };
-        let (is_held_up, lost) = (away.clone().next().is_some(), away.find(is_lost));
+        let (is_held_up, lost) = (!away.is_empty(), away.into_iter().find(is_lost));
         let task = self.machines[host.index()].task_in(plan.epoch).unwrap();
         task.is_linked |= !is_held_up;
         if let Some(peer) = lost {
