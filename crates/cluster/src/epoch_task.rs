@@ -195,10 +195,6 @@ impl Work {
         if !options.tuning.compresses {
             options.tuning.least_lanes = LEAST_LANES_ON_A_FAST_NETWORK;
         }
-        let var = |name| std::env::var(name).ok().and_then(|it| it.parse::<usize>().ok()); // TRIAL
-        var("L_FULL").into_iter().for_each(|it| options.tuning.full_lanes = it << 10); // TRIAL
-        var("L_LEAST").into_iter().for_each(|it| options.tuning.least_lanes = it << 10); // TRIAL
-        var("L_COMPRESS").into_iter().for_each(|it| options.tuning.compresses = it == 1); // TRIAL
         if plan.conservative_until.is_some() {
             (options.optimism, options.is_cautious) = (Optimism::None, true);
         }
