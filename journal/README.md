@@ -90,6 +90,7 @@ Some things that the entries take for granted:
 - [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.

@@ -34,3 +34,6 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |
 | Expected failures of limits that no design can lift | Removed. Each limit stands once in the guides. |
+| The gateway's three tests, the ring's, and `frames_arrive_whole_and_in_order` | Their mechanisms are gone. `runtime/src/sockets` tests the same of the workers' sockets: long frames both ways, two workers on one channel, and a worker that waits counts as asleep. |
+| `the_interval_between_checkpoints_follows_their_cost_up_to_a_minute` | Its counts are those of a calm cluster's longer intervals. The old count, 14 to 16 in 20 s, is now demanded after a failure. |
+| Links in the recovery's simulation | **Stricter.** Once an epoch has linked up, a peer that is paused or has left it no longer breaks a link, since real links don't report that any more. |
