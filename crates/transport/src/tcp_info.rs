@@ -45,10 +45,14 @@ impl TcpInfo {
         self.0[0].to_ne_bytes()[0] == ESTABLISHED
     }
 
-    /// Whether the peer's kernel owes an answer to data or to a probe. One whose program reads nothing may refuse data.
+    /// Whether the peer's kernel owes an answer to data or to a probe. One whose program reads nothing may refuse data, and
+    /// ignores a probe that follows too soon after another.
     pub fn awaits_answer(&self) -> bool {
         let [_, _, _, probes] = self.0[0].to_ne_bytes();
-        probes > 0 || self.0[UNACKNOWLEDGED] > 0 && self.0[PEERS_WINDOW] > 0
+        match self.0[PEERS_WINDOW] {
+            0 => probes > 1,
+            _ => probes > 0 || self.0[UNACKNOWLEDGED] > 0,
+        }
     }
 
     /// Whether it has had to ask again, after which it waits ever longer between tries.
