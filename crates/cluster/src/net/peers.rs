@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use tokio::sync::watch;
 use warpsim_model::Time;
 use warpsim_recovery::{HostId, Input, Message, Plan, timeouts};
 use warpsim_transport::{
-    BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Network, Port,
+    BindError, Channel, Credentials, Delivery, DialError, Guest, Hosts, Messenger, Mismatch, Network, Port,
 };
 
 use crate::context::{Context, Event};
@@ -72,13 +73,17 @@ impl Listener {
         let Self { network, port, welcome } = self;
         let (welcome, latest_welcome) = watch::channel(welcome);
         let (inbox, strangers) = (context.clone(), Mutex::new(HashSet::new()));
-        let idle_timeout = timeouts::suspicion(context.config.locations.len()) * timeouts::LINK_FACTOR;
+        let (usual, host) = (timeouts::suspicion(context.config.locations.len()), context.clone());
+        let idle_timeout = move || usual * timeouts::LINK_FACTOR * host.crowding.load(Relaxed);
         let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
             Delivery::Message(message) => inbox.tell(Input::Message(peer, message)),
             Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),
             // A stranger at a host's address only shows that the host is not running.
             Delivery::Undeliverable(error @ DialError::Stranger { .. }) => {
-                if strangers.lock().is_ok_and(|mut known| known.insert(peer)) {
+                // A launcher gives all its hosts one secret, so that is only somebody else's run.
+                let is_other_run = inbox.has_launcher
+                    && matches!(error, DialError::Stranger { mismatch: Mismatch::Secret, .. });
+                if !is_other_run && strangers.lock().is_ok_and(|mut known| known.insert(peer)) {
                     inbox.notice(format!("waiting for {peer}, in whose place {error}"));
                 }
                 inbox.tell(Input::Gone(peer));

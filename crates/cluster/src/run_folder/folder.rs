@@ -4,7 +4,6 @@
 //! machine          the name of the machine that last used it
 //! <job>-<build>/   checkpoints, under a name that keeps another scenario's or build's from being loaded
 //!   completion     how the run ended, if this host was not given its files
-//!   disk         its disk's serial number, by which a clone of that knows that it is one
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
@@ -287,6 +286,9 @@ impl Folder {
             {
                 forget_claims_if_copied(folder, job, &on_copy).map_err(unusable)?;
                 let theirs = folder.join(job);
+                if idle.is_enforced {
+                    Store::remove_partial_files(&theirs);
+                }
                 match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
                     (_, Some(_)) if Store::link_files(&theirs, &mine).is_ok() => {}
