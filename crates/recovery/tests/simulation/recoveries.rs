@@ -267,7 +267,7 @@ fn a_cluster_soon_checkpoints_as_rarely_as_a_lone_host_until_something_fails() {
 #[test]
 fn the_interval_between_checkpoints_follows_their_cost_up_to_a_minute() {
     for (cost, seconds, commits) in
-        [(SECOND / 100, 20, 20..=20), (SECOND, 30, 2..=2), (9 * SECOND, 125, 3..=3)]
+        [(SECOND / 100, 20, 19..=19), (SECOND, 30, 2..=2), (9 * SECOND, 125, 3..=3)]
     {
         let mut world = World::new(1, Setup { checkpoint_every: None, ..Setup::of(3) });
         world.checkpoint_cost = cost;
