@@ -116,6 +116,8 @@ pub(crate) struct Block<M: Model> {
     /// A moving average of the nanoseconds that an event takes in its long turns.
     pub event_time: f64,
 
+    /// The worker in whose arena it allocates, and its share of what that may spend.
+    pub owner: usize,
     pub quota: Quota,
     /// Whether it is to speculate no more, so that it can be [cut afresh](recut).
     pub is_settling: bool,
@@ -155,7 +157,7 @@ struct Spent {
 }
 
 /// A block's share of what its worker may spend on speculation.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Quota {
     memory: u64,
     /// What it keeps of committed history, for the sake of the snapshots.
@@ -207,6 +209,7 @@ impl<M: Model> Block<M> {
             load: 0,
             survey: Survey::default(),
             event_time: 0.0,
+            owner: 0,
             quota,
             is_settling: false,
             saving_debt: 0,

@@ -167,9 +167,9 @@ pub(crate) struct Participant<'s, Control, Task, Output> {
     exhausted: usize,
     /// Whether it has that round to itself.
     is_solo: bool,
-    /// If that is a [sparse](Self::open_sparse) round: the tasks that are left, each with its worker.
+    /// If that is a [sparse](Self::open_sparse) round: the tasks that are left.
     is_sparse: bool,
-    chosen: Vec<(usize, usize)>,
+    chosen: Vec<usize>,
     /// It may be set only in the last round, which must be a full one.
     pub never_steals: bool,
     state: State,
@@ -237,10 +237,13 @@ impl<Task, Output> Tasks<'_, Task, Output> {
         self.list.queued = queues.iter().map(Vec::len).sum();
         assert!((1..LONGEST_QUEUE).contains(&(self.list.queued as u64)), "too few tasks or too many");
         for (worker, queue) in self.workers.iter().zip(queues) {
-            worker.claims.store(self.next_round.first_claim(), Relaxed);
-            worker.queue_length.store(queue.len() as u64, Release);
             // SAFETY: there is no `Tasks` but the closer's, and nothing can be claimed until it opens a round.
-            unsafe { worker.queue.get_mut() }.clone_from(&queue);
+            let old = unsafe { worker.queue.get_mut() };
+            if *old != queue {
+                worker.claims.store(self.next_round.first_claim(), Relaxed);
+                worker.queue_length.store(queue.len() as u64, Release);
+                old.clone_from(&queue);
+            }
         }
     }
 }
@@ -308,7 +311,7 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         };
         let mut task = None;
         while task.is_none() && self.exhausted < queues {
-            task = self.claim_from(self.owner());
+            task = self.claim_from((self.me + self.exhausted) % workers);
             self.exhausted += usize::from(task.is_none());
         }
         if task.is_some() && self.state == State::Idle {
@@ -321,11 +324,9 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
     }
 
     fn claim_chosen(&mut self) -> bool {
-        let workers = self.scheduler.workers.len();
-        let next = self.chosen.pop();
-        self.exhausted = next.map_or(workers, |(owner, _)| (owner + workers - self.me) % workers);
-        self.state = State::Working { claimed: 0, task: next.map(|(_, task)| task) };
-        next.is_some()
+        let task = self.chosen.pop();
+        (self.exhausted, self.state) = (self.scheduler.workers.len(), State::Working { claimed: 0, task });
+        task.is_some()
     }
 
     fn claim_from(&self, worker: usize) -> Option<usize> {
@@ -333,6 +334,9 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         // If `self.round` has closed meanwhile, this fails: either all its claims were made, or the queue has changed
         // length since, and then its claims were moved on to a later round first.
         let (first, length) = (self.round.first_claim(), queue_length.load(Acquire));
+        if length == 0 {
+            return None;
+        }
         let next = |claim: u64| Some(claim.max(first) + 1).filter(|&next| next <= first + length);
         let claim = claims.fetch_update(Relaxed, Relaxed, next).ok()?;
         // SAFETY: the claim keeps the round from closing, and only a closer writes to a queue.
@@ -408,8 +412,8 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         }
     }
 
-    /// Opens a solo round in which only these tasks are run, each of which comes with the worker that queues it.
-    pub fn open_sparse(&mut self, tasks: &[(usize, usize)]) {
+    /// Opens a solo round in which only these tasks are run.
+    pub fn open_sparse(&mut self, tasks: &[usize]) {
         self.open(Demand::Solo);
         self.is_sparse = true;
         self.chosen.extend(tasks);
@@ -438,14 +442,29 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         self.is_new_round() && self.scheduler.open_round().is_full()
     }
 
+    /// Whether it has the open round to itself.
+    pub fn is_solo(&self) -> bool {
+        self.is_solo
+    }
+
     /// Whether its last claim was from another worker's queue, in a round that is not a solo one.
     pub fn is_stealing(&self) -> bool {
         self.exhausted > 0 && !self.is_solo
     }
 
-    /// The worker from whose queue it has just claimed a task.
-    pub fn owner(&self) -> usize {
-        (self.me + self.exhausted) % self.scheduler.workers.len()
+    /// Whether a worker has any tasks in its queue. The answer may be out of date.
+    #[inline]
+    pub fn has_queue(&self, worker: usize) -> bool {
+        self.scheduler.workers[worker].queue_length.load(Relaxed) > 0
+    }
+
+    /// How many tasks nobody has claimed yet, in a round in which it has unfinished work.
+    pub fn unclaimed(&self) -> usize {
+        let first = self.round.first_claim();
+        let left = |slot: &WorkerSlot<Output>| {
+            slot.queue_length.load(Relaxed).saturating_sub(slot.claims.load(Relaxed).saturating_sub(first))
+        };
+        self.scheduler.workers.iter().map(left).sum::<u64>() as usize
     }
 
     /// Whether it has yet to look into others' queues in the round that it last saw.

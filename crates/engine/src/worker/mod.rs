@@ -82,6 +82,10 @@ pub struct Worker<'p, M: Model> {
     pause_at: usize,
     /// How much it will have done when its solo round is to be shared after all.
     share_at: usize,
+    /// How much it had done when it last had no task.
+    round_began: usize,
+    /// Whether it has looked for helpers since.
+    has_called: bool,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -134,6 +138,8 @@ pub enum Step<S> {
     AwaitsFrames,
     /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
+    /// It has far more to do than usual, and so many tasks wait. As many workers that are off duty should be woken.
+    Overloaded(usize),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
 }
@@ -182,6 +188,8 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_timed_from: None,
             pause_at: 0,
             share_at: usize::MAX,
+            round_began: 0,
+            has_called: false,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -211,6 +219,9 @@ impl<'p, M: Model> Worker<'p, M> {
                     return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
+                    if let Some(waiting) = self.overload() {
+                        return Ok(Step::Overloaded(waiting));
+                    }
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
                     // A panic in `finish` may have poisoned a lock, which lower LPs must not find so.
@@ -236,6 +247,17 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
+    /// How many tasks wait for a worker, if it has just become overloaded in a shared round.
+    #[inline]
+    fn overload(&mut self) -> Option<usize> {
+        let control = self.participant.access()?.control;
+        let is_over = self.workspace.work - self.round_began > control.balancer.overload?;
+        if !is_over || self.participant.is_solo() || std::mem::replace(&mut self.has_called, true) {
+            return None;
+        }
+        Some(self.participant.unclaimed()).filter(|&waiting| waiting > 0)
+    }
+
     /// Goes on with the task in hand until it is time to pause. Returns what kind of work was last, and what is next.
     #[inline]
     fn run_task(
@@ -243,7 +265,6 @@ impl<'p, M: Model> Worker<'p, M> {
         mut work: Work,
         transport: &mut impl Transport,
     ) -> Result<(Work, Option<Work>), BadInput> {
-        let owner = self.participant.owner();
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
         worker.last_real = worker.last_real.max(plan.last_real);
@@ -275,7 +296,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let enter_arena = self.enter_arena;
         let enter =
             |arena, zone: Option<usize>| enter_arena(arena, zone.filter(|_| pool.setup.outgrows_cache));
-        let own_zone = block.task;
+        let (owner, own_zone) = (block.owner, block.task);
         let enter_home = &|lp: Option<LpId>| match lp.map(|lp| pool.home_of(lp)) {
             Some((arena, zone)) => enter(arena, Some(zone)),
             None => enter(owner, Some(own_zone)),
@@ -403,6 +424,7 @@ impl<'p, M: Model> Worker<'p, M> {
             self.phase = Phase::Reporting;
             return Ok(Step::Worked(Work::Messaging));
         }
+        (self.round_began, self.has_called) = (self.workspace.work, false);
         self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
@@ -484,6 +506,13 @@ impl<'p, M: Model> Worker<'p, M> {
         self.participant.is_needed()
     }
 
+    /// Whether one of the host's workers has any tasks of its own. If not, it need be woken only when it
+    /// [is needed](Self::is_needed), or when another is [overloaded](Step::Overloaded).
+    #[inline]
+    pub fn is_on_duty(&self, worker: usize) -> bool {
+        self.participant.has_queue(worker)
+    }
+
     /// Whether other workers may have tasks left that it could steal.
     pub fn could_steal(&self) -> bool {
         self.participant.has_queues_to_try()
@@ -517,8 +546,8 @@ impl<'p, M: Model> Worker<'p, M> {
         self.workspace.saving_time.clock = Some(clock);
     }
 
-    /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that has it in its
-    /// queue, so each arena holds the history of its own blocks alone, within their quota. Each block has a zone there.
+    /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that owns
+    /// it, so each arena holds the history of its own blocks alone, within their quota. Each block has a zone there.
     pub fn set_arenas(&mut self, enter: EnterArena<'p>) {
         self.enter_arena = enter;
     }

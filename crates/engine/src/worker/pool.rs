@@ -79,6 +79,7 @@ impl<M: Model> Pool<M> {
             for ids in blocks {
                 homes.insert(ids.start, (worker, tasks.len()));
                 let mut block = Block::new(tasks.len(), ids.clone(), start, quota);
+                block.owner = worker;
                 block.layer = layers.map_or(0, |layers| layers.of_lps[ids.start as usize].into());
                 tasks.push((worker, Task::Block(block)));
             }

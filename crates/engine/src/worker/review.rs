@@ -124,9 +124,14 @@ impl<M: Model> Review<'_, M> {
     fn deal(self) {
         let Closing { control, mut tasks, .. } = self.round;
         let (dealt, mut counts) = (control.balancer.deal(), vec![0; self.pool.workers]);
-        dealt.iter().for_each(|&(worker, _)| counts[worker] += 1);
-        for &(worker, task) in &dealt {
-            tasks.get(task).block().quota = Quota::new(&self.pool.options, counts[worker]);
+        let owners = control.balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?)));
+        owners.clone().for_each(|(worker, _)| counts[worker] += 1);
+        for (worker, task) in owners {
+            let (block, share) = (tasks.get(task).block(), (worker, Quota::new(&self.pool.options, counts[worker])));
+            // Most blocks are in other cores' caches, where they should stay.
+            if (block.owner, block.quota) != share {
+                (block.owner, block.quota) = share;
+            }
         }
         // Links go first, so that the network works while the workers do.
         tasks.set_queues(self.pool.links.iter().copied().chain(dealt));

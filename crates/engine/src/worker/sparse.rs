@@ -23,13 +23,13 @@ pub(super) fn open<M: Model>(participant: &mut Participant<Coordinator, Task<M>,
         return false;
     }
     let (mut chosen, mut count, mut idle) =
-        ([(0, 0); MOST_BLOCKS], 0, Report { last_real: plan.last_real, ..Report::EMPTY });
-    for (worker, task) in balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?))) {
+        ([0; MOST_BLOCKS], 0, Report { last_real: plan.last_real, ..Report::EMPTY });
+    for task in balancer.parts.iter().filter_map(|part| part.task) {
         let block = tasks.get(task).block();
         if block.is_idle(plan) && plan.mail_for(task, &outputs).next().is_none() {
             block.report(0, plan, &mut idle);
         } else if count < MOST_BLOCKS {
-            (chosen[count], count) = ((worker, task), count + 1);
+            (chosen[count], count) = (task, count + 1);
         } else {
             return false;
         }

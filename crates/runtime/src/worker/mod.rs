@@ -24,7 +24,7 @@ use crate::metrics::timeline::Timeline;
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::pool::gateway::WorkerTransport;
 use crate::pool::{fork, seat};
-use crate::shared::{AddressSpace, Region, SharedHeap, Sleep};
+use crate::shared::{AddressSpace, Futex, Region, SharedHeap, Sleep};
 use crate::worker::waiting::Waiter;
 use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
 
@@ -219,10 +219,11 @@ impl<M: Model> Seat<'_, M> {
                     self.waiter.note_opened(demand == Demand::Solo);
                     match demand {
                         Demand::Solo => {}
-                        Demand::Many => self.region.wake_workers(Sleep::Light, self.config.cores.most_awake),
+                        Demand::Many => self.wake(|worker| self.worker.is_on_duty(worker), usize::MAX),
                         Demand::Everyone => self.region.wake_workers(Sleep::Deep, usize::MAX),
                     }
                 }
+                Step::Overloaded(waiting) => self.wake(|worker| !self.worker.is_on_duty(worker), waiting),
                 Step::Outcome(outcome) => {
                     let flow = self.send_outcome(outcome)?;
                     self.time.checkpoints += self.stopwatch.lap();
@@ -232,6 +233,12 @@ impl<M: Model> Seat<'_, M> {
                 }
             }
         }
+    }
+
+    /// Has so many of the workers that are `wanted` be awake, or as many as there are cores for.
+    fn wake(&self, wanted: impl Fn(usize) -> bool, count: usize) {
+        let futexes = (0..self.region.workers()).filter(|&it| wanted(it)).map(|it| self.region.futex(it));
+        Futex::wake_some(futexes, Sleep::Light, count.min(self.config.cores.most_awake));
     }
 
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
@@ -285,10 +292,14 @@ impl<M: Model> Seat<'_, M> {
         self.time.gvt += self.stopwatch.lap();
         let now = self.stopwatch.last();
         self.send_stats_if_due()?;
-        let Self { worker, waiter, .. } = self;
+        let Self { worker, waiter, region, me, .. } = self;
         let may_steal = worker.could_steal() && !waiter.wait_before_stealing(now, || worker.is_new_round());
-        if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
-            waiter.wait(now, || worker.is_new_round());
+        let are_all_on_duty = || (0..region.workers()).all(|other| worker.is_on_duty(other));
+        if !may_steal && !waiter.sit_out_if_crowded(now, are_all_on_duty, || worker.is_needed()) {
+            match worker.is_on_duty(*me) {
+                true => waiter.wait(now, || worker.is_new_round()),
+                false => waiter.rest(|| worker.is_needed() || worker.is_new_round() && worker.is_on_duty(*me)),
+            }
         }
         self.record_wait();
         Ok(may_steal)

@@ -6,7 +6,8 @@
 //! loses its core in the middle of a block holds everyone up for a time slice.
 //!
 //! Where there is exactly one core for each worker, each keeps to its own. The kernel would often wake one worker on
-//! another's core, and be slow to part them.
+//! another's core, and be slow to part them. It roams if it is crowded, or if some workers are off duty: those sleep at once,
+//! and the rest should not choose the same cores as another run's.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -97,9 +98,9 @@ impl Affinity {
         Some(Self { all, own })
     }
 
-    /// A crowded worker may go wherever it finds room. A failure costs only speed.
-    fn apply(&self, is_crowded: bool) {
-        _ = sched_setaffinity(None, if is_crowded { &self.all } else { &self.own });
+    /// A worker that `roams` may go wherever it finds room. A failure costs only speed.
+    fn apply(&self, roams: bool) {
+        _ = sched_setaffinity(None, if roams { &self.all } else { &self.own });
     }
 }
 
@@ -109,6 +110,7 @@ pub(crate) struct Waiter<'r> {
     spin: Duration,
     affinity: Option<Affinity>,
     is_crowded: bool,
+    roams: bool,
     /// The time of the last review, the processor time used by then, and the time spent asleep since.
     reviewed: (Instant, Duration),
     slept: Duration,
@@ -125,6 +127,7 @@ impl<'r> Waiter<'r> {
             spin: policy.spin,
             affinity,
             is_crowded: false,
+            roams: false,
             reviewed: (Instant::now(), processor_time()),
             slept: Duration::ZERO,
             next_rest: REST.0,
@@ -134,7 +137,7 @@ impl<'r> Waiter<'r> {
 
     /// For a worker that has just taken over the [seat](crate::pool::seat) that this belongs to.
     pub fn begin_shift(&mut self) {
-        self.affinity.iter().for_each(|affinity| affinity.apply(self.is_crowded));
+        self.affinity.iter().for_each(|affinity| affinity.apply(self.roams));
         (self.reviewed, self.slept) = ((Instant::now(), processor_time()), Duration::ZERO);
     }
 
@@ -160,8 +163,13 @@ impl<'r> Waiter<'r> {
             spin(now, longest, || is_ready() || is_solo());
         }
         if !is_ready() {
-            self.sleep(Sleep::Light, Duration::from_secs(1), is_ready);
+            self.rest(is_ready);
         }
+    }
+
+    /// The same without spinning.
+    pub fn rest(&mut self, is_ready: impl FnOnce() -> bool) {
+        self.sleep(Sleep::Light, Duration::from_secs(1), is_ready);
     }
 
     /// For the worker that has opened a round.
@@ -179,9 +187,9 @@ impl<'r> Waiter<'r> {
 
     /// Sits out, if this worker is one of a few that are crowded, until it `is_needed` or is to try again.
     /// Returns false if it does not. The worker must have no task left in the open round.
-    pub fn sit_out_if_crowded(&mut self, now: Instant, is_needed: impl Fn() -> bool) -> bool {
+    pub fn sit_out_if_crowded(&mut self, now: Instant, are_all_on_duty: impl Fn() -> bool, is_needed: impl Fn() -> bool) -> bool {
         if self.resting_until.is_none() && now >= self.reviewed.0 + REVIEW_EVERY && !self.spin.is_zero() {
-            self.review(now);
+            self.review(now, are_all_on_duty());
         }
         let Some(until) = self.resting_until else { return false };
         while !is_needed() {
@@ -196,7 +204,7 @@ impl<'r> Waiter<'r> {
         true
     }
 
-    fn review(&mut self, now: Instant) {
+    fn review(&mut self, now: Instant, are_all_on_duty: bool) {
         let (then, ran_before) = std::mem::replace(&mut self.reviewed, (now, processor_time()));
         let awake = (now - then).saturating_sub(std::mem::take(&mut self.slept));
         let mut is_crowded = awake.saturating_sub(self.reviewed.1 - ran_before) * CROWDED > awake;
@@ -204,16 +212,19 @@ impl<'r> Waiter<'r> {
             |resting| ((resting + 1) * MOST_RESTING <= self.region.workers() as u64).then_some(resting + 1);
         if !is_crowded {
             self.next_rest = REST.0.max(self.next_rest / 2);
-        } else if self.region.resting_workers().fetch_update(Relaxed, Relaxed, room).is_ok() {
+        } else if are_all_on_duty && self.region.resting_workers().fetch_update(Relaxed, Relaxed, room).is_ok() {
             (self.resting_until, is_crowded) = (Some(now + self.next_rest), false);
             self.next_rest = REST.1.min(2 * self.next_rest);
         }
         match (std::mem::replace(&mut self.is_crowded, is_crowded), is_crowded) {
             (false, true) => _ = self.region.crowded_workers().fetch_add(1, Relaxed),
             (true, false) => _ = self.region.crowded_workers().fetch_sub(1, Relaxed),
-            _ => return,
+            _ => {}
         }
-        self.affinity.iter().for_each(|affinity| affinity.apply(is_crowded));
+        let roams = is_crowded || !are_all_on_duty;
+        if std::mem::replace(&mut self.roams, roams) != roams {
+            self.affinity.iter().for_each(|affinity| affinity.apply(roams));
+        }
     }
 }
 

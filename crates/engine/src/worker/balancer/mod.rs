@@ -2,8 +2,10 @@
 //!
 //! Every so often the worker that closes a round *reviews* what each block has lately cost. The [planner] says which
 //! hot blocks to split and which cold ones to merge, and all are dealt to the workers' [queues], the costliest first.
+//! Only a [crew] of them is on duty, if the work is too little or too uneven for all.
 //! Times are in nanoseconds.
 
+mod crew;
 mod planner;
 mod queues;
 
@@ -30,6 +32,10 @@ const SURGE: f64 = 1.75;
 const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
 const PEAK_DECAY: f64 = 0.9;
+/// A worker with so many times what the busiest usually has in a round calls for help.
+const OVERLOAD: usize = 3;
+/// About what an idle block's turn takes.
+const IDLE_TURN: f64 = 100.0;
 
 pub(super) struct Balancer {
     /// The host's blocks, ascending.
@@ -43,6 +49,9 @@ pub(super) struct Balancer {
     wants_merged: bool,
     /// Whether blocks may be cut afresh. Otherwise they are only dealt.
     pub may_recut: bool,
+    /// If some workers are off duty: the work in a round after which one of the crew calls for their help.
+    pub overload: Option<usize>,
+    has_peers: bool,
     planner: Planner,
     workers: usize,
     tuning: Tuning,
@@ -80,6 +89,8 @@ impl Balancer {
             unmerged: None,
             wants_merged: false,
             may_recut: true,
+            overload: None,
+            has_peers: plan.has_peers(),
             planner,
             workers,
             tuning,
@@ -196,15 +207,20 @@ impl Balancer {
         (self.lookahead, self.regret) = (lookahead, 0.0);
     }
 
-    /// Ends a review. Returns each block's worker and task, in the order in which they are to be queued.
+    /// Ends a review. Returns for each block, in order, the worker that is to queue it and its task.
     pub fn deal(&mut self) -> Vec<(usize, usize)> {
         let mut blocks = Vec::from_iter(self.parts.iter().map(|part| (part.cost, part.worker)));
         let (order, _) = queues::deal(&mut blocks, self.workers);
         self.parts.iter_mut().zip(blocks).for_each(|(part, (_, worker))| part.worker = worker);
-        order
-            .into_iter()
-            .filter_map(|place| Some((self.parts[place].worker, self.parts[place].task?)))
-            .collect()
+        let parts = order.iter().map(|&place| &self.parts[place]);
+        let mut queued = Vec::from_iter(parts.clone().map(|part| (part.peak + IDLE_TURN, part.worker)));
+        // In a cluster, workers sleep between rounds anyway.
+        if !self.has_peers {
+            let size = crew::gather(&mut queued, self.workers, self.tuning.round_time as f64 / 2.0);
+            let usual = self.usual_most as usize;
+            self.overload = (size < self.workers).then_some(OVERLOAD * usual);
+        }
+        parts.zip(queued).filter_map(|(part, (_, worker))| Some((worker, part.task?))).collect()
     }
 }
 
