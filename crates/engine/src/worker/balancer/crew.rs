@@ -7,20 +7,20 @@ const WORTH_A_CORE: f64 = 0.5;
 const ODDS_AND_ENDS: f64 = 0.25;
 
 /// Takes each block's cost and worker, and gives the blocks of the workers that are off duty to those of the crew that have
-/// least. No worker is on duty for less than `grain`. Returns the size of the crew.
-pub(super) fn gather(blocks: &mut [(f64, usize)], workers: usize, grain: f64) -> usize {
+/// least. Returns the size of the crew.
+pub(super) fn gather(blocks: &mut [(f64, usize)], workers: usize) -> usize {
     let mut loads = vec![0.0; workers];
     blocks.iter().for_each(|&(cost, worker)| loads[worker] += cost);
     let busiest = loads.iter().copied().fold(0.0, f64::max);
-    let enough = grain.max(WORTH_A_CORE * busiest).max(f64::MIN_POSITIVE);
+    let enough = (WORTH_A_CORE * busiest).max(f64::MIN_POSITIVE);
     let needed: f64 = loads.iter().map(|load| (load / enough).min(1.0)).sum();
     let size = ((needed - ODDS_AND_ENDS).ceil() as usize).clamp(1, workers);
     if size == workers {
         return size;
     }
-    // Among workers that have much the same, the first are chosen, so that the crew does not change by chance.
+    // Of those that have too little, the first are chosen, so that the crew does not change by chance.
     let mut ranking = Vec::from_iter(0..workers);
-    ranking.sort_by_key(|&worker| loads[worker] < WORTH_A_CORE * busiest);
+    ranking.sort_by_key(|&worker| loads[worker] < enough);
     let crew = &ranking[..size];
     let mut is_on_duty = vec![false; workers];
     crew.iter().for_each(|&worker| is_on_duty[worker] = true);
@@ -36,9 +36,9 @@ mod tests {
     use super::*;
 
     /// The crew of eight workers that have a block each.
-    fn crew(costs: [f64; 8], grain: f64) -> Vec<usize> {
+    fn crew(costs: [f64; 8]) -> Vec<usize> {
         let mut blocks = Vec::from_iter(costs.into_iter().zip(0..));
-        let size = gather(&mut blocks, 8, grain);
+        let size = gather(&mut blocks, 8);
         let mut crew = Vec::from_iter(blocks.iter().map(|&(_, worker)| worker));
         crew.sort_unstable();
         crew.dedup();
@@ -48,9 +48,8 @@ mod tests {
 
     #[test]
     fn only_workers_that_are_worth_their_cores_are_on_duty() {
-        assert_eq!(crew([90., 80., 100., 60., 70., 90., 95., 85.], 10.).len(), 8);
-        assert_eq!(crew([1., 100., 1., 1., 90., 1., 1., 70.], 10.), [1, 4, 7]);
-        assert_eq!(crew([10., 10., 10., 100., 10., 10., 10., 10.], 10.), [0, 1, 3]);
-        assert_eq!(crew([2., 3., 2., 2., 3., 2., 3., 3.], 10.), [0, 1]);
+        assert_eq!(crew([90., 80., 100., 60., 70., 90., 95., 85.]).len(), 8);
+        assert_eq!(crew([1., 100., 1., 1., 90., 1., 1., 70.]), [1, 4, 7]);
+        assert_eq!(crew([10., 10., 10., 100., 10., 10., 10., 10.]), [0, 1, 3]);
     }
 }

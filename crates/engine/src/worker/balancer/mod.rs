@@ -2,7 +2,7 @@
 //!
 //! Every so often the worker that closes a round *reviews* what each block has lately cost. The [planner] says which
 //! hot blocks to split and which cold ones to merge, and all are dealt to the workers' [queues], the costliest first.
-//! Only a [crew] of them is on duty, if the work is too little or too uneven for all.
+//! Only a [crew] of them is on duty, if the work is too uneven for all.
 //! Times are in nanoseconds.
 
 mod crew;
@@ -216,7 +216,7 @@ impl Balancer {
         let mut queued = Vec::from_iter(parts.clone().map(|part| (part.peak + IDLE_TURN, part.worker)));
         // In a cluster, workers sleep between rounds anyway.
         if !self.has_peers {
-            let size = crew::gather(&mut queued, self.workers, self.tuning.round_time as f64 / 2.0);
+            let size = crew::gather(&mut queued, self.workers);
             let usual = self.usual_most as usize;
             self.overload = (size < self.workers).then_some(OVERLOAD * usual);
         }
