@@ -51,7 +51,6 @@ Some things that the entries take for granted:
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
 - [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
-- [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
@@ -174,6 +173,7 @@ Some things that the entries take for granted:
 
 ## Designs that were replaced
 
+- [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut. They did not pay when timed.
 - [The first recovery protocol](recovery.md), which had its own election and quorums.
 - [The first use of etcd](etcd.md), which kept it off the critical path.
 - [Credits that are counted late](cheaper-events.md), with a second, faster copy of the router.

@@ -34,3 +34,4 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |
 | Expected failures of limits that no design can lift | Removed. Each limit stands once in the guides. |
+| `skewed_fronts_commit_exactly…`, `hosts_that_have_whole_pods_exchange_once…`, `an_event_that_breaks_the_layers…`, the unit tests of `fronts.rs`, and eight weakened rules | Retired with [skewed fronts](skewed-fronts.md). `hosts_may_differ_in_their_optimism` keeps its seeds, and no longer counts those that had fronts. Two more are only renamed. |

@@ -1,5 +1,7 @@
 # Skewed fronts
 
+**They have been removed,** since they did not pay when timed. `763513f2` has the code. [The timings](#why-they-went) are at the end.
+
 **The problem.** While a cut is busy, hosts exchange once in each lookahead. `step-real2`'s bursts last 10.46 ms, which is 14,950 exchanges at 700 ns, however quiet its rings are. The aim was 11,000 for the whole step.
 
 | option | |
@@ -63,3 +65,18 @@ All three were found by reading, since the simulation's layers are always right 
 | Scale-up ports that are shared from time zero were left out of the map before it was asked whether any port is ever shared. So the layers promised a whole message's length, where a head takes only the switch's latency. | The question is asked first. |
 | A host whose `--optimism` was not `auto` had no fronts, so its reports said that it had reached them. | It keeps the fronts, in order to cut where the others do, and always reports that it lags. To count its own GVT as reached failed 3 seeds of 6,000, probably because its blocks mix layers and may undo them all to save memory. |
 | Fronts began at the host's own safe time, which ends where one of its buckets does. Hosts whose blocks have different lookaheads then disagreed while the stride was short of the lookahead. | They begin at the end of the stride, which all hosts share. |
+
+## Why they went
+
+Four hosts on one 32-core machine, whose loopback stands for a fast network. One build, with a switch, three runs in turn:
+
+| `step-16k` to 400 ms | wall, s | processor, s | exchanges, thousands |
+| --- | --- | --- | --- |
+| with fronts | 8.69, 8.37, 7.52 | 165, 168, 152 | 36, 37, 38 |
+| without | 8.52, 7.63, 7.23 | 163, 149, 138 | 30, 38, 36 |
+
+`bench/ai-131k` took 445 exchanges and 11.7 s by default, and 458 and 10.7 s with `--optimism none`, which had no fronts. That is one run each.
+**Wrong guess:** that the exchanges which small trees saved would be saved in real runs. Blocks could not be merged or split under fronts either, and over twice as many were stolen.
+
+**What is lost.** Where hosts have whole pods of a sprayed tree, a small run takes up to 3.5 times the exchanges again. On a slow network that shows on the clock, but such a run is quicker on one host anyway.
+They were not timed on VMs. Greetings are still sent a path ahead.

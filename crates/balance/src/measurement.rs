@@ -42,7 +42,7 @@ impl PartitionSummary {
         Self {
             owners: partition.owners().clone(),
             rounds: rounds_at(partition.lookahead()),
-            exchanges: rounds_at(sharing.outlook.stride(partition.between_hosts().unwrap_or(Time::MAX))),
+            exchanges: rounds_at(partition.between_hosts().unwrap_or(Time::MAX)),
         }
     }
 }

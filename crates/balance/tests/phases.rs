@@ -83,7 +83,7 @@ fn first_partition(partner: impl Fn(u32) -> u32) -> Vec<[usize; 3]> {
     let lookahead = |lp| Time::from_ns(if lp % 24 == 23 { 1000 } else { 700 });
     let layout = Vec::from_iter((0..48).map(|lp| Segment { lps: 1, weight: 1, lookahead: lookahead(lp) }));
     let flows = (0..32).map(|leaf| [leaf, partner(leaf)].map(|leaf| LpId(leaf + leaf / 2)));
-    let outlook = Arc::new(Outlook { flows: flows.collect(), ..Outlook::default() });
+    let outlook = Arc::new(Outlook { flows: flows.collect() });
     let working = Vec::from_iter((0..HOSTS).map(|host| (HostId(host), 1)));
     let partition = Sharing::default().expecting(&outlook).partition(&layout, &working);
     Vec::from_iter((0..48).filter_map(|lp| partition.owners().rank_of(lp))).as_chunks().0.to_vec()

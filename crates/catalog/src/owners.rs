@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Layers, LpId, Model, Segment, Time};
+use warpsim_model::{LpId, Segment};
 
 /// A model's LPs as consecutive ranges, each with the rank of the host that has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,15 +27,6 @@ impl Owners {
         Self { hosts, ranges }
     }
 
-    /// Begins another host at each seam with at `least` this lookahead.
-    pub fn cut_at(layout: &[Segment], least: Time) -> Self {
-        let ends = layout.iter().scan((0, 0), |(end, host), segment| {
-            *end += segment.lps;
-            Some((*end, std::mem::replace(host, *host + usize::from(segment.lookahead >= least))))
-        });
-        Self::new(layout.len(), ends)
-    }
-
     /// How many hosts there are. Some may have no LPs.
     pub fn hosts(&self) -> usize {
         self.hosts
@@ -44,11 +35,6 @@ impl Owners {
     /// How many LPs the model has.
     pub fn all_lps(&self) -> u32 {
         self.ranges.last().map_or(0, |&(end, _)| end)
-    }
-
-    /// A model's layers, if its LPs are on these hosts.
-    pub fn layers(&self, model: &impl Model) -> Option<Layers> {
-        model.layers(&|lp| self.rank_of(lp.0).unwrap_or(self.hosts))
     }
 
     /// Each range and the rank of its host, ascending.

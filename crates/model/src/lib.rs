@@ -121,7 +121,6 @@ pub mod expectation;
 mod impossible;
 #[doc(hidden)]
 pub mod kernel;
-mod layers;
 mod model;
 mod output;
 mod packed;
@@ -145,7 +144,6 @@ pub use design::{Design, ModelUser};
 use event::{Envelope, Key};
 pub use event::{Event, LpId};
 pub use impossible::Impossible;
-pub use layers::{Layers, Passage};
 pub use model::{Model, Segment};
 pub use output::{Output, Summary};
 pub use packed::Packed;

@@ -6,8 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Change, Context, Credits, Divergence, Event, Hops, Impossible, Layers, LpId, Output, Portable,
-    Statistics, Summary, Table, TieOrder, Time, Total, Visits,
+    Change, Context, Credits, Divergence, Event, Hops, Impossible, LpId, Output, Portable, Statistics,
+    Summary, Table, TieOrder, Time, Total, Visits,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -102,11 +102,6 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// [`Self::anticipate`] if a block's [switches](Self::is_switch), or its other LPs, are about to have many events each.
     #[inline]
     fn warm_up(&self, _lp: &Self::Lp) {}
-
-    /// For speed only: its layers, if each LP is on the host that `host_of` gives. The check mode holds events to them.
-    fn layers(&self, _host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
-        None
-    }
 
     /// For speed only: pairs of LPs whose segments are expected to send each other most of the events, if that can be told
     /// without running. A segment that is busy by itself is paired with itself. Hosts try to keep each pair together.

@@ -5,7 +5,6 @@
 //! [given](Partition::given), by a leader that has measured the run.
 
 mod dealing;
-pub mod fronts;
 mod grid;
 mod outlook;
 mod profile;
@@ -25,7 +24,7 @@ use seams::{Seams, interior};
 use serde::{Deserialize, Serialize};
 pub use traffic::Traffic;
 use warpsim_catalog::{Owners, at_places};
-use warpsim_model::{Layers, Segment, Time};
+use warpsim_model::{Segment, Time};
 
 /// How much worse than the fairest split a host's share may be, for the sake of longer lookahead.
 /// Rounds between hosts take milliseconds, so a lot of balance is worth giving up for fewer.
@@ -260,21 +259,6 @@ impl HostPlan {
             self.owners.iter().count() > self.host_count(),
         );
         if is_dealt { grid.for_workers(self.fewest_workers) } else { grid }
-    }
-
-    /// The same plan, with its blocks cut wherever the layer changes.
-    pub fn cut_by(&self, Layers { of_lps, passages }: &Layers) -> Self {
-        let cut = |lps: &Range<u32>| {
-            let runs = of_lps[lps.start as usize..lps.end as usize].chunk_by(u8::eq);
-            runs.scan(lps.start, |start, run| {
-                Some(std::mem::replace(start, *start + run.len() as u32)..*start)
-            })
-        };
-        Self {
-            blocks: self.blocks.iter().map(|blocks| blocks.iter().flat_map(cut).collect()).collect(),
-            block_lookahead: passages.iter().map(|it| it.delay).fold(self.block_lookahead, Time::min),
-            ..self.clone()
-        }
     }
 
     /// Whether there are other hosts to talk to.

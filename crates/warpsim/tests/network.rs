@@ -255,16 +255,6 @@ fn exchanges_in_a_tree(keys: &str) -> [u64; 2] {
 }
 
 #[test]
-fn hosts_that_have_whole_pods_exchange_once_for_a_whole_path() {
-    let [plain, skewed] = exchanges_in_a_tree(
-        "topology = { kind = 'clos', children = [2, 2, 4], parents = [1, 2, 2] }
-         traffic = [{ kind = 'shift', by = 4, messages = 1, size = '4MB', arrivals = 'together' }]",
-    );
-    // A link takes 1 us, and the way from leaf to leaf 3.5. Checkpoints and trials of speculation add some.
-    assert!(plain > 320 && 2 * skewed < plain, "{skewed} and {plain}");
-}
-
-#[test]
 fn rings_that_are_sprayed_within_their_rails_need_few_exchanges() {
     let [plain, in_windows] = exchanges_in_a_tree(
         "topology = { kind = 'clos', children = [2, 8], parents = [1, 4] }

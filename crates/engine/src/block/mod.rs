@@ -16,7 +16,6 @@
 //! | starting and finishing the LPs | `ends` |
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
-//! | how far they are safe | `front` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
 //! | committing and saving | `fossil` and `shard` |
@@ -27,7 +26,6 @@ mod cancellation;
 mod delivery;
 mod ends;
 mod fossil;
-mod front;
 mod history;
 mod long_window;
 mod lp;
@@ -91,9 +89,6 @@ pub(crate) struct Block<M: Model> {
     /// Its number among the host's tasks.
     pub task: usize,
     pub ids: Range<u32>,
-    /// The layer of all those, if there are skewed fronts, and the furthest front that it has reached.
-    pub layer: usize,
-    passed: Key,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
     /// Until its first turn: the calendars of the blocks that it was [cut](recut) from, which have its events.
@@ -193,8 +188,6 @@ impl<M: Model> Block<M> {
         Self {
             task,
             ids,
-            layer: 0,
-            passed: Key::ZERO,
             lps: Vec::new(),
             calendar: Calendar::new(start),
             inherited: None,
@@ -228,7 +221,7 @@ impl<M: Model> Block<M> {
     /// Whether a turn would do nothing, unless there is mail.
     #[inline]
     pub fn is_idle(&self, plan: &RoundPlan) -> bool {
-        self.floor >= self.horizon(plan).max(plan.limit)
+        self.floor >= plan.horizon.max(plan.limit)
             && self.history.open_steps() == 0
             && self.inherited.is_none()
             && !(self.is_tentative() && plan.verdict.is_some())
@@ -263,7 +256,6 @@ impl<M: Model> Block<M> {
         report.floor = report.floor.min(self.floor);
         report.trigger = report.trigger.min(self.first_trigger());
         report.window.is_restless |= !self.is_settled();
-        self.report_lag(plan, report);
     }
 
     /// Whether anything is left of its speculation.
@@ -386,8 +378,7 @@ impl<M: Model> Turn<'_, M> {
         }
         if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
-                let horizon = self.block.horizon(self.plan);
-                self.block.calendar.warm_up(horizon);
+                self.block.calendar.warm_up(self.plan.horizon);
             }
             self.warm_up_stages();
         }
@@ -408,7 +399,7 @@ impl<M: Model> Turn<'_, M> {
     pub fn end(&mut self, work: usize) {
         self.post_outgoing();
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
-        let horizon = self.block.horizon(self.plan);
+        let horizon = self.plan.horizon;
         self.block.calendar.horizon = horizon.time();
         // A busy block would have many events to look through, and one of them is likely to be near the horizon.
         let work = if self.plan.has_advanced { work } else { work.max(self.block.last_cost as usize) };

@@ -22,9 +22,7 @@ pub(super) enum Certainty {
 impl<M: Model> Turn<'_, M> {
     /// Runs and commits a stretch of the block's safe events. Returns true if there are no more.
     pub fn run_safe_events(&mut self) -> Result<bool, Malformed> {
-        let (enough, horizon) =
-            (self.worker.work + self.setup.tuning.safe_stretch, self.block.horizon(self.plan));
-        self.worker.activity.skewed += u64::from(horizon > self.plan.horizon);
+        let (enough, horizon) = (self.worker.work + self.setup.tuning.safe_stretch, self.plan.horizon);
         while self.worker.work < enough {
             if self.block.has_history() && self.block.calendar.is_crowded(self.block.quota.memory) {
                 self.give_way_to_crowd();

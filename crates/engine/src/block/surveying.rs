@@ -27,7 +27,7 @@ impl<M: Model> Turn<'_, M> {
 
     #[cold]
     fn survey(&mut self) {
-        let horizon = self.block.horizon(self.plan);
+        let horizon = self.plan.horizon;
         let Block { survey, calendar, ids, last_cost, .. } = self.block;
         let mut due = calendar.events();
         survey.count = survey.count.saturating_add(1);

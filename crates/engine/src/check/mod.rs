@@ -11,7 +11,6 @@ mod failure;
 mod fast_paths;
 mod hindsight;
 mod isolation;
-mod layers;
 mod output;
 mod start;
 mod travel;
@@ -26,7 +25,6 @@ pub use self::failure::Failure;
 use self::hindsight::Hindsight;
 pub use self::isolation::{Finding, Obstacle, PastCall, Repeater, Witness};
 use self::isolation::{Isolation, Occasion};
-use self::layers::LayerCheck;
 use self::output::{End, OrderCheck, Published, result_at_zero};
 use self::travel::{check_send, travel};
 use self::wires::{OnLinks, check_hop};
@@ -68,7 +66,6 @@ pub struct Checker<'m, M: Model> {
     events: u64,
     credits: CreditCheck<M>,
     on_links: OnLinks,
-    layers: LayerCheck,
     hindsight: Hindsight<M>,
     isolation: Option<Isolation<'m, M>>,
     order: OrderCheck<M>,
@@ -89,7 +86,6 @@ impl<'m, M: Model> Checker<'m, M> {
             events: 0,
             credits: CreditCheck::new(lps),
             on_links: OnLinks::default(),
-            layers: LayerCheck::new(model),
             hindsight: Hindsight::new(lps),
             isolation: None,
             order: OrderCheck::new(model),
@@ -270,7 +266,6 @@ impl<'m, M: Model> Checker<'m, M> {
             ));
         }
         call.effects.sends.iter().try_for_each(check_send)?;
-        call.effects.sends.iter().try_for_each(|sent| self.layers.check(envelope, sent))?;
         self.credits.note(call.effects.sends.iter());
         self.on_links.note(self.model, Some(envelope), call.effects.sends.iter())?;
         self.order.note([self.model, self.twin], &call.effects.observations);

@@ -25,4 +25,3 @@ pub(crate) use report::horizon;
 pub use report::{Pace, Report, WindowReport};
 pub(crate) use termination::{Decision, Termination};
 pub use warpsim_partition::Grid;
-pub(crate) use warpsim_partition::fronts;

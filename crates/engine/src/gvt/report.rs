@@ -15,8 +15,6 @@ pub struct Report {
     /// The earliest event at which an LP is suspended. It is kept apart from the floor, which must be
     /// able to pass it.
     pub trigger: Key,
-    /// Each layer has run up to its front, or else up to this time.
-    pub lag: Time,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
     /// At the end of a cautious run: the LPs below this one have been finished, and none has failed.
@@ -43,7 +41,6 @@ impl Report {
         floor: Key::MAX,
         exported: Key::MAX,
         trigger: Key::MAX,
-        lag: Time::MAX,
         last_real: Key::ZERO,
         finished: 0,
         wants_cut: false,
@@ -63,7 +60,6 @@ impl Report {
             floor: self.floor.min(other.floor),
             exported: self.exported.min(other.exported),
             trigger: self.trigger.min(other.trigger),
-            lag: self.lag.min(other.lag),
             last_real: self.last_real.max(other.last_real),
             finished: self.finished.max(other.finished),
             wants_cut: self.wants_cut || other.wants_cut,

@@ -35,8 +35,6 @@ counts! {
     corrected,
     /// Blocks that were loaded again, because a long window was undone.
     reloads,
-    /// Stretches of safe events in which a block's front was past the common horizon.
-    skewed,
     /// Sent events that were cancelled, within a worker or between two.
     anti_messages,
     /// Sends of undone events that were repeated, and so needed no anti-message.

@@ -22,9 +22,7 @@ pub(crate) struct RoundPlan {
     pub mail_base: Time,
     /// No block can be sent anything below this key any more, once it has read its mail.
     pub horizon: Key,
-    /// The same for the blocks of each layer, if the round has [skewed fronts](crate::gvt::fronts).
-    pub fronts: Vec<Time>,
-    /// Whether any of those is later than in the round before. If not, most turns only read their mail.
+    /// Whether that is later than in the round before. If not, most turns only read their mail.
     pub has_advanced: bool,
     /// The length of the longest buckets whose quanta can be staged, and that divide the lookahead between blocks evenly. It
     /// is zero if none can be.

@@ -13,7 +13,6 @@ use super::long_window::LongWindows;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
-use crate::gvt::fronts::{self, Fronts};
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 use crate::round::long_window::Verdict;
@@ -45,10 +44,6 @@ pub(super) struct Coordinator {
     exchange: Option<Exchange>,
     /// No other host can send anything before this.
     safe: Key,
-    /// The same for each layer, if that saves exchanges.
-    pub fronts: Option<Fronts>,
-    /// Whether its own blocks use those. Other hosts' may all the same, so it tells them that it lags, and cuts where they do.
-    pub runs_to_fronts: bool,
     /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
     /// round before.
     goal: Key,
@@ -116,7 +111,6 @@ impl Coordinator {
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
-                fronts: Vec::new(),
                 has_advanced: true,
                 long_window: None,
                 verdict: None,
@@ -141,8 +135,6 @@ impl Coordinator {
             host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
-            fronts: None,
-            runs_to_fronts: false,
             goal: Key::ZERO,
             reached: Key::ZERO,
             work: 0,
@@ -192,12 +184,6 @@ impl Coordinator {
         if let Some(window) = &self.plan.long_window {
             (self.goal, host.last_real) = (window.end(), window.last_real);
         }
-        if let Some(fronts) = &mut self.fronts {
-            if self.runs_to_fronts && self.plan.long_window.is_none() {
-                fronts.note_round(&self.plan.fronts, round.lag, host.gvt().time());
-            }
-            host.lag = fronts.lag();
-        }
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
@@ -205,8 +191,6 @@ impl Coordinator {
                 let is_busy =
                     self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
-                let is_done =
-                    is_done && !self.fronts.as_ref().is_some_and(|it| it.can_go_on(&self.plan.fronts));
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
                     self.plan.holds_frames = self.plan.long_window.is_some() || !host.window.is_restless;
@@ -236,8 +220,7 @@ impl Coordinator {
             let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
             self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
         }
-        self.plan.has_advanced =
-            self.plan_fronts(run) || self.plan.horizon > before.0 || self.plan.verdict.is_some();
+        self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
         self.plan.may_send_early = self.exchange.is_some()
             && self.plan.gvt_rounds >= self.anti_messages_gone
             && self.plan.long_window.is_none()
@@ -254,26 +237,6 @@ impl Coordinator {
 
     fn is_always_solo(&self) -> bool {
         self.workers == 1 || self.balancer.is_merged()
-    }
-
-    /// Plans the fronts of the next round, after a round that may have ended one of GVT. Says whether there are any.
-    fn plan_fronts(&mut self, run: Option<Report>) -> bool {
-        let Some(fronts) = &mut self.fronts else { return false };
-        if let Some(run) = run {
-            // All hosts must get the same fronts. Each one's own `safe` depends on its buckets and its optimism.
-            let safe = horizon(run.gvt(), self.stride.span()).min(self.plan.barrier).time();
-            let gvt = run.gvt().time();
-            // A stride that is short has work enough.
-            let is_full = self.stride.span() == self.host_lookahead;
-            let furthest = if is_full { fronts::furthest(gvt, self.host_lookahead) } else { safe };
-            fronts.advance(gvt, run.lag, safe..furthest.min(self.plan.barrier.time()));
-        }
-        self.plan.fronts.clear();
-        let has_reported = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
-        if !has_reported && self.runs_to_fronts && self.plan.long_window.is_none() {
-            self.plan.fronts.extend(fronts.next());
-        }
-        !self.plan.fronts.is_empty()
     }
 
     /// Whether a host that has got to `host_gvt` wants a plain round of GVT next, or may send more in this one.
@@ -383,16 +346,14 @@ impl Coordinator {
         self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
         self.span = self.span_in_step(run.gvt().time());
-        let foremost = self.fronts.as_ref().map_or(Time::ZERO, Fronts::foremost);
-        let safe_span = self.stride.span().max(foremost.saturating_sub(run.gvt().time()));
-        let span = safe_span.max(self.long_windows.proven_span(run.gvt()));
+        let span = self.stride.span().max(self.long_windows.proven_span(run.gvt()));
         let decision = self.termination.decide(run, span);
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
             let run =
                 &Report { pace: Pace { busiest: self.as_if_shared(run.pace.busiest), ..run.pace }, ..*run };
-            self.window.adapt(run, safe_span, decision == Decision::Continue && !is_needless);
+            self.window.adapt(run, self.stride.span(), decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision

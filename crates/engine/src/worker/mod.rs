@@ -12,7 +12,7 @@
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
-//! | rounds that cover many lookaheads | `long_window` while nothing crosses, and `gvt::fronts` while much does |
+//! | rounds that cover many lookaheads | `long_window`, while nothing crosses |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
@@ -320,7 +320,6 @@ impl<'p, M: Model> Worker<'p, M> {
                 turn.save_for_window();
             }
             turn.read_mail(mail)?;
-            turn.block.check_front(plan)?;
             turn.survey_if_due();
         }
         loop {

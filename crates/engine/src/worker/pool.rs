@@ -2,17 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_model::{Layers, LpId, Model, Segment, Time};
+use warpsim_model::{LpId, Model, Segment, Time};
 
 use super::balancer::Balancer;
 use super::coordinator::Coordinator;
 use super::link::Link;
 use crate::block::{Block, Quota};
 use crate::gvt::Grid;
-use crate::gvt::fronts::Fronts;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
-use crate::round::options::{Optimism, Options};
+use crate::round::options::Options;
 use crate::round::plan::RoundOutput;
 use crate::round::routes::Routes;
 use crate::round::scheduler::Scheduler;
@@ -46,21 +45,6 @@ pub(super) enum Task<M: Model> {
 impl<M: Model> Pool<M> {
     /// The pool of an epoch that begins at `start`. Its workers build or load the LPs in their first round.
     pub fn new(layout: &[Segment], plan: &HostPlan, grid: Grid, options: &Options, start: Time) -> Self {
-        Self::with_layers((layout, None), plan, grid, options, start)
-    }
-
-    /// The same for a model that may have [layers](Model::layers) under the plan's partition.
-    pub fn with_layers(
-        (layout, layers): (&[Segment], Option<&Layers>),
-        plan: &HostPlan,
-        grid: Grid,
-        options: &Options,
-        start: Time,
-    ) -> Self {
-        let fronts = layers.filter(|_| plan.has_peers()).and_then(|it| Fronts::new(it, plan.host_lookahead));
-        let layers = layers.filter(|_| fronts.is_some() && options.optimism == Optimism::Auto);
-        let by_layers = layers.map(|layers| plan.cut_by(layers));
-        let plan = by_layers.as_ref().unwrap_or(plan);
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());
         workers.sort_by_key(|&worker| plan.blocks[worker].len());
@@ -69,8 +53,7 @@ impl<M: Model> Pool<M> {
             links.push((worker, tasks.len()));
             tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, channel))));
         }
-        let mut balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
-        balancer.may_recut = layers.is_none();
+        let balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
         let mut routes = Routes::new(plan, &grid);
         routes.set_blocks(balancer.parts.iter().map(|part| part.lps.end).zip(tasks.len()..));
         let mut homes = BTreeMap::new();
@@ -80,7 +63,6 @@ impl<M: Model> Pool<M> {
                 homes.insert(ids.start, (worker, tasks.len()));
                 let mut block = Block::new(tasks.len(), ids.clone(), start, quota);
                 block.owner = worker;
-                block.layer = layers.map_or(0, |layers| layers.of_lps[ids.start as usize].into());
                 tasks.push((worker, Task::Block(block)));
             }
         }
@@ -90,9 +72,8 @@ impl<M: Model> Pool<M> {
         if tasks.is_empty() {
             tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
-        let mut coordinator =
+        let coordinator =
             Coordinator::new(layout, plan, &grid, options, start, balancer, (routes, tasks.len()));
-        (coordinator.fronts, coordinator.runs_to_fronts) = (fronts, layers.is_some());
         Self {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {

@@ -127,7 +127,8 @@ impl<M: Model> Review<'_, M> {
         let owners = control.balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?)));
         owners.clone().for_each(|(worker, _)| counts[worker] += 1);
         for (worker, task) in owners {
-            let (block, share) = (tasks.get(task).block(), (worker, Quota::new(&self.pool.options, counts[worker])));
+            let (block, share) =
+                (tasks.get(task).block(), (worker, Quota::new(&self.pool.options, counts[worker])));
             // Most blocks are in other cores' caches, where they should stay.
             if (block.owner, block.quota) != share {
                 (block.owner, block.quota) = share;

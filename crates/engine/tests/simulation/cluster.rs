@@ -38,16 +38,9 @@ impl Deployment {
             Some(profile) => Partition::by_load(&layout, &setup.shape, profile),
             None => Partition::new(&layout, &setup.shape),
         };
-        let layers = partition.owners().layers(model);
         let host = |rank| {
             let plan = partition.plan(rank, setup.options.tuning.block_weight);
-            let pool = Pool::with_layers(
-                (&layout, layers.as_ref()),
-                &plan,
-                setup.grid,
-                &setup.options_of(rank),
-                start,
-            );
+            let pool = Pool::new(&layout, &plan, setup.grid, &setup.options_of(rank), start);
             (plan, pool)
         };
         Self { hosts: (0..setup.shape.hosts()).map(host).collect(), partition }

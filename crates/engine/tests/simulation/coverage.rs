@@ -80,8 +80,6 @@ pub enum Situation {
 #[derive(Default)]
 pub struct Coverage {
     situations: BTreeMap<Situation, u64>,
-    /// How many had skewed fronts, as only those with layers can.
-    pub skewed: u64,
 }
 
 impl Coverage {
@@ -97,7 +95,6 @@ impl Coverage {
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
-        self.skewed |= u64::from(activity.skewed > 0);
         self.note(Situation::Recut, activity.recuts > 0);
         self.note(Situation::Unmerged, activity.unmerged > 0);
     }
@@ -125,7 +122,6 @@ impl Coverage {
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.skewed += other.skewed;
         other
             .situations
             .into_iter()

@@ -3,7 +3,7 @@
 //! Each feature is absent from many designs and extreme in some, since a bug that needs a quiet run
 //! is hidden by a busy one.
 
-use warpsim_model::{Layers, LpId, Random, Segment, Time};
+use warpsim_model::{LpId, Random, Segment, Time};
 
 use crate::dice::{BALLAST_STREAM, DESIGN_STREAM, Dice, LANES_STREAM};
 use crate::layering::Layering;
@@ -161,10 +161,6 @@ impl Design {
     /// The most that [`Self::delay`] can be, in either direction.
     pub fn longest_delay(&self, from: LpId, to: LpId) -> Time {
         self.lookahead(from, to).max(self.lookahead(to, from)) + self.grain * self.slack
-    }
-
-    pub fn layers(&self, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
-        Some(self.layering.as_ref()?.layers(host_of, |from, to| self.lookahead(from, to)))
     }
 
     fn lookahead(&self, from: LpId, to: LpId) -> Time {

@@ -57,7 +57,6 @@ impl Extras {
             has_visits: random.chance(0.7),
             takes_batches: random.chance(0.7),
             takes_alarms: random.chance(0.5),
-            // Only the check mode holds an event that really happens to the layers.
             has_layers: random.chance(0.25) && flaw != Flaw::Lookahead,
             reuses_keys: random.chance(0.5),
             flaw: random.chance(0.5).then(|| (flaw, random.pick(&[3, 20, 100]))),

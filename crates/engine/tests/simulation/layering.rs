@@ -1,9 +1,8 @@
-//! Random [layers](Layers) for a design: most ways from one to another are long, and a few are as short as the layout allows.
+//! Random layers of LPs in a design: most ways from one to another are long, and a few are as short as the layout allows.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use warpsim_model::{Layers, LpId, Passage, Random, Time};
+use warpsim_model::{LpId, Random, Time};
 
 use crate::dice::{Dice, LAYERS_STREAM};
 use crate::extras::Extras;
@@ -44,20 +43,5 @@ impl Layering {
         let [(here, from_layer), (there, to_layer)] = [from, to].map(|lp| self.places[lp.index()]);
         let delay = self.delays[usize::from(from_layer)][usize::from(to_layer)][usize::from(here != there)];
         if self.are_together(from, to) { Time::ZERO } else { delay }
-    }
-
-    /// The tightest that are true, if no event between two LPs takes less than `least`.
-    pub fn layers(&self, host_of: &dyn Fn(LpId) -> usize, least: impl Fn(LpId, LpId) -> Time) -> Layers {
-        let (of_lps, mut delays) = (Vec::from_iter(self.places.iter().map(|place| place.1)), BTreeMap::new());
-        let lps = (0..of_lps.len() as u32).map(LpId);
-        for from in lps.clone() {
-            for to in lps.clone().filter(|&to| !self.are_together(from, to)) {
-                let kind = (of_lps[from.index()], of_lps[to.index()], host_of(from) != host_of(to));
-                let delay = delays.entry(kind).or_insert(Time::MAX);
-                *delay = least(from, to).min(*delay);
-            }
-        }
-        let passage = |((from, to, crosses), delay)| Passage { from, to, delay, crosses };
-        Layers { of_lps, passages: delays.into_iter().map(passage).collect() }
     }
 }

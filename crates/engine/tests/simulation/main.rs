@@ -77,22 +77,10 @@ fn no_optional_method_and_no_key_that_is_reused_on_a_wrong_guess_changes_how_a_r
 }
 
 #[test]
-fn skewed_fronts_commit_exactly_what_the_sequential_reference_does() {
-    try_seeds_with_layers(layering::SEEDS.start, 5);
-}
-
-#[test]
 fn hosts_may_differ_in_their_optimism() {
-    try_seeds_with_layers(layering::MIXED_SEEDS.start, 15);
-}
-
-/// Takes one seed for `every` so many of the main test's, from the `first` on.
-fn try_seeds_with_layers(first: u64, every: u64) {
-    let seeds = number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS) / every;
+    let (first, seeds) = (layering::MIXED_SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
     if number_in("WARPSIM_SEED").is_none() {
-        let (coverage, failures) = try_seeds(first..first + seeds);
-        assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");
-        assert!(coverage.skewed >= seeds / 5, "only {} seeds had skewed fronts", coverage.skewed);
+        assert_eq!(try_seeds(first..first + seeds / 15).1, [0; 0], "replay one with WARPSIM_SEED");
     }
 }
 

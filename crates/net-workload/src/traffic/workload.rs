@@ -27,11 +27,6 @@ pub trait Workload: Send + Sync {
         true
     }
 
-    /// For speed only: none of its messages is smaller. The longer they take, the less often hosts exchange events.
-    fn smallest_message(&self) -> Bytes {
-        Bytes::ZERO
-    }
-
     /// If it sends at its own pace, whatever the network does: when, and from how many endpoints.
     fn offered_load(&self) -> Option<&OfferedLoad> {
         None

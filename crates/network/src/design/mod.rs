@@ -135,7 +135,7 @@ impl FromScenario for Network {
             slices::are_ports_independent(&given, routing.name, &links) && !given.keeps_switches_whole;
         let slicing = may_slice.then(|| Slicing::new(&*topology)).flatten();
         let hello = hello.map(|hello| match slicing {
-            Some(_) => hello.with_lead(slices::layers::lead_of_greetings(&*topology, &links, overhead)),
+            Some(_) => hello.with_lead(slices::greetings::lead_of_greetings(&*topology, &links, overhead)),
             None => hello,
         });
         let placement = Placement::new(&*topology, names, planes, &servers, &links, overhead, slicing);

@@ -15,8 +15,6 @@ use crate::traffic::{AnyPattern, Partners, Scope};
 pub struct Contention {
     /// By sender. One that is left out may be contended from the start.
     begins: HashMap<EndpointId, Time>,
-    /// Whether every message of the run has its ports to itself.
-    pub is_impossible: bool,
 }
 
 /// One direction of a port.
@@ -66,11 +64,9 @@ impl Contention {
             (sender, in_server.min(port.shared_from).min(receiving[&port.flow.peer].shared_from))
         };
         let mut begins: HashMap<_, _> = sending.iter().map(begins).collect();
-        let is_impossible =
-            in_server.is_empty() && begins.values().chain([&anywhere]).all(|&it| it == Time::MAX);
         begins.retain(|_, time| *time > Time::ZERO);
         begins.shrink_to_fit();
-        Self { begins, is_impossible }
+        Self { begins }
     }
 
     /// No other flow uses a sender's port, or that of the one peer that it has until then, before this time.

@@ -120,7 +120,7 @@ fn the_expected_flows_of_a_step_join_the_leaves_of_each_rail_in_each_pod() {
 
 /// A tensor ring and a data ring share each scale-up port from the start, so a message's head crosses in the switch's latency.
 #[test]
-fn the_layers_allow_for_scale_up_ports_that_are_shared_from_the_start() {
+fn the_layout_allows_for_scale_up_ports_that_are_shared_from_the_start() {
     let outcome = tree("kind = 'clos', children = [2, 4], parents = [1, 2]")
         .with(
             "servers = { endpoints = 4, rails = true, scale_up = { bandwidth = '100Gbps', latency = '100ns' } }",

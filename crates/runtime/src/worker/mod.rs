@@ -74,11 +74,9 @@ impl Template {
             Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
         let is_roomy = config.options.memory >= ROOMY;
         let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
-        let layers = plan.has_peers().then(|| plan.owners.layers(model)).flatten();
-        let pool: &Pool<M> = heap.leak(seats, || {
-            Pool::with_layers((&layout, layers.as_ref()), plan, grid, &config.options, config.start)
-        })?;
-        drop((layout, layers));
+        let pool: &Pool<M> =
+            heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
+        drop(layout);
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
         let enter_arena = |arena, zone: Option<usize>| match zone.filter(|_| is_roomy) {
@@ -188,7 +186,7 @@ impl<M: Model> Seat<'_, M> {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
             let step = step.or_else(|error| match error {
                 BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
-                // A wrong guess may have sent an event that breaks the model's layers, or that can't be unpacked.
+                // A wrong guess may have sent an event that is due too early, or that can't be unpacked.
                 BadInput::Frame(Malformed::Time(key) | Malformed::Event(key))
                     if self.config.options.optimism != Optimism::None =>
                 {
@@ -298,7 +296,9 @@ impl<M: Model> Seat<'_, M> {
         if !may_steal && !waiter.sit_out_if_crowded(now, are_all_on_duty, || worker.is_needed()) {
             match worker.is_on_duty(*me) {
                 true => waiter.wait(now, || worker.is_new_round()),
-                false => waiter.rest(|| worker.is_needed() || worker.is_new_round() && worker.is_on_duty(*me)),
+                false => {
+                    waiter.rest(|| worker.is_needed() || worker.is_new_round() && worker.is_on_duty(*me))
+                }
             }
         }
         self.record_wait();

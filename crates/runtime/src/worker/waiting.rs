@@ -187,7 +187,12 @@ impl<'r> Waiter<'r> {
 
     /// Sits out, if this worker is one of a few that are crowded, until it `is_needed` or is to try again.
     /// Returns false if it does not. The worker must have no task left in the open round.
-    pub fn sit_out_if_crowded(&mut self, now: Instant, are_all_on_duty: impl Fn() -> bool, is_needed: impl Fn() -> bool) -> bool {
+    pub fn sit_out_if_crowded(
+        &mut self,
+        now: Instant,
+        are_all_on_duty: impl Fn() -> bool,
+        is_needed: impl Fn() -> bool,
+    ) -> bool {
         if self.resting_until.is_none() && now >= self.reviewed.0 + REVIEW_EVERY && !self.spin.is_zero() {
             self.review(now, are_all_on_duty());
         }
@@ -212,7 +217,9 @@ impl<'r> Waiter<'r> {
             |resting| ((resting + 1) * MOST_RESTING <= self.region.workers() as u64).then_some(resting + 1);
         if !is_crowded {
             self.next_rest = REST.0.max(self.next_rest / 2);
-        } else if are_all_on_duty && self.region.resting_workers().fetch_update(Relaxed, Relaxed, room).is_ok() {
+        } else if are_all_on_duty
+            && self.region.resting_workers().fetch_update(Relaxed, Relaxed, room).is_ok()
+        {
             (self.resting_until, is_crowded) = (Some(now + self.next_rest), false);
             self.next_rest = REST.1.min(2 * self.next_rest);
         }

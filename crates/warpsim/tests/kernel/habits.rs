@@ -142,14 +142,6 @@ fn a_panic_between_two_handlers_is_blamed_on_no_design_handler_or_machine() {
 }
 
 #[test]
-fn an_event_that_breaks_the_layers_changes_no_result() {
-    let game = Program::habit("overstates-layers");
-    let run = game.start("--hosts 2 --workers 2").finish();
-    assert_eq!(run.result(), game.run("--sequential").result());
-    assert!(run.stderr.contains("run again with care"), "{}", run.stderr);
-}
-
-#[test]
 fn a_panic_in_start_or_finish_halts_the_run_though_a_later_lp_would_abort_it() {
     for game in ["fails-twice-in-start", "fails-twice-in-finish"].map(Program::habit) {
         let expected = game.run("--sequential").json("diagnostic.json");

@@ -19,7 +19,6 @@ mod process_limit;
 mod processes;
 mod program;
 mod shared_flags;
-mod skewed_fronts;
 mod stealing;
 mod storms;
 mod suspension;
@@ -27,3 +26,4 @@ mod tables;
 mod thread_limit;
 #[path = "../undisturbed/mod.rs"]
 mod undisturbed;
+mod unlike_hosts;

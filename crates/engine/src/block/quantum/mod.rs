@@ -64,7 +64,7 @@ impl<M: Model> Turn<'_, M> {
         if has_history && !self.block.calendar.is_staged() {
             return Taken::Open;
         }
-        let taken = self.block.calendar.begin_quantum(horizon, self.block.horizon(self.plan).time());
+        let taken = self.block.calendar.begin_quantum(horizon, self.plan.horizon.time());
         let Taken::Quantum(mut limit) = taken else { return taken };
         let weight = self.block.census_clock.tick();
         // The calendar may have been tuned just now.

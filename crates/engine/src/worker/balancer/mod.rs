@@ -47,8 +47,6 @@ pub(super) struct Balancer {
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
-    /// Whether blocks may be cut afresh. Otherwise they are only dealt.
-    pub may_recut: bool,
     /// If some workers are off duty: the work in a round after which one of the crew calls for their help.
     pub overload: Option<usize>,
     has_peers: bool,
@@ -88,7 +86,6 @@ impl Balancer {
             postponed: None,
             unmerged: None,
             wants_merged: false,
-            may_recut: true,
             overload: None,
             has_peers: plan.has_peers(),
             planner,
@@ -180,7 +177,7 @@ impl Balancer {
             (Some(_), true) => return None,
         }
         self.unplanned += 1;
-        if self.unplanned < self.backoff || !self.may_recut {
+        if self.unplanned < self.backoff {
             return None;
         }
         let reviews = std::mem::take(&mut self.unplanned).min(self.backoff) as f64;

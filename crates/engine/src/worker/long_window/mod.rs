@@ -86,8 +86,7 @@ impl LongWindows {
         let before = self.own;
         self.own = WindowReport { is_restless: round.window.is_restless, ..before.merge(round.window) };
         if self.has_peers {
-            let sent_before = plan.fronts.iter().copied().map(Key::at).fold(plan.horizon, Key::max);
-            self.own.note_crossing(sent_before, round.exported);
+            self.own.note_crossing(plan.horizon, round.exported);
             self.own.rounds = before.rounds + u64::from(round.processed > 0);
             self.own.work = before.work + round.window.work;
             self.own.saving = before.saving + round.window.saving;

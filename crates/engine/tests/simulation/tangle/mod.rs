@@ -14,8 +14,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Layers, Link, LpId, Model, Output,
-    PORTS, Portable, Random, Segment, TableId, Time, Visits, Wires, ensure, impossible, mix,
+    Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Link, LpId, Model, Output, PORTS,
+    Portable, Random, Segment, TableId, Time, Visits, Wires, ensure, impossible, mix,
 };
 
 use self::message::{Message, Padding, header};
@@ -371,10 +371,6 @@ impl Model for Tangle {
 
     fn far_end(&self, _: LpId, port: u16) -> LpId {
         LpId(u32::from(port) / WALLETS as u32)
-    }
-
-    fn layers(&self, host_of: &dyn Fn(LpId) -> usize) -> Option<Layers> {
-        self.design.layers(host_of)
     }
 
     fn hop(&self, hops: impl Hops<Self>) {

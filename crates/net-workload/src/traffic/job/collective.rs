@@ -443,12 +443,6 @@ impl Collective {
         of_phases.chain(self.rail_trees().into_iter().flat_map(|trees| trees.messages()))
     }
 
-    /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
-    pub fn smallest_message(&self) -> Bytes {
-        let whole = Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX));
-        if self.is_sliced() { whole.min(slices::SMALLEST) } else { whole }
-    }
-
     /// Whether its messages go in [slices].
     pub fn is_sliced(&self) -> bool {
         self.algorithm == Algorithm::DoubleTree

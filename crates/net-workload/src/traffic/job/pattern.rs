@@ -200,10 +200,6 @@ impl<P: Program> Workload for Job<P> {
         self.program.confirms()
     }
 
-    fn smallest_message(&self) -> Bytes {
-        self.program.smallest_message()
-    }
-
     fn sequencing(&self) -> Sequencing {
         Sequencing::Both
     }

@@ -66,11 +66,6 @@ pub trait Program: Send + Sync {
         planned.size
     }
 
-    /// See [`Workload::smallest_message`](crate::traffic::Workload::smallest_message).
-    fn smallest_message(&self) -> Bytes {
-        Bytes::ZERO
-    }
-
     /// What the timeline shows for the task with this number, which is just finishing.
     fn activity(&self, _progress: &Self::Progress, _number: u32, task: &Task) -> Option<Activity> {
         task.activity()

@@ -2,7 +2,7 @@
 
 pub mod flows;
 pub mod foresight;
-pub mod layers;
+pub mod greetings;
 
 use super::switch::features::Features;
 use crate::link_layer::link::Links;

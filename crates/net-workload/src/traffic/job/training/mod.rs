@@ -100,12 +100,6 @@ impl Program for Training {
         Bytes((planned.size.0 as f64 * weight).round() as u64)
     }
 
-    fn smallest_message(&self) -> Bytes {
-        let smallest =
-            |it: &layer::Communication| it.way.map_or(it.collective.smallest_message(), |_| Bytes::ZERO);
-        self.layer.communications().map(smallest).fold(self.activation_slice, Bytes::min)
-    }
-
     /// It is to the next rank of the widest kind of group that has several.
     fn sample_flow(&self, random: &mut Random) -> Option<(u32, u32)> {
         let axes = [&[Context, Expert, Data][..], &[Pipeline], &[Tensor]].map(|kinds| self.grid.axis(kinds));
