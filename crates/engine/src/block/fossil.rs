@@ -12,7 +12,7 @@ impl<M: Model> Turn<'_, M> {
             return;
         }
         self.commit_final_events();
-        let keeps_snapshots = self.plan.limit > self.plan.horizon && !self.block.is_short_of_memory();
+        let keeps_snapshots = self.plan.runs_ahead() && !self.block.is_short_of_memory();
         if !keeps_snapshots || self.block.history.is_sweep_due() {
             self.free_pages(keeps_snapshots);
         }

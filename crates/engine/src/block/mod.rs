@@ -221,7 +221,7 @@ impl<M: Model> Block<M> {
     /// Whether a turn would do nothing, unless there is mail.
     #[inline]
     pub fn is_idle(&self, plan: &RoundPlan) -> bool {
-        self.floor >= plan.horizon.max(plan.limit)
+        self.floor >= plan.horizon.max(plan.mode.ahead().limit)
             && self.history.open_steps() == 0
             && self.inherited.is_none()
             && !(self.is_tentative() && plan.verdict.is_some())
@@ -356,9 +356,7 @@ impl<M: Model> Turn<'_, M> {
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {
-        self.block.bug.is_none()
-            && self.plan.long_window.is_none()
-            && (self.plan.limit > self.plan.horizon || self.block.has_history())
+        self.block.bug.is_none() && (self.plan.runs_ahead() || self.block.has_history())
     }
 
     /// Lends the block the worker's room for events.
@@ -373,7 +371,7 @@ impl<M: Model> Turn<'_, M> {
         if self.block.inherited.is_some() {
             self.block.inherit_events();
         }
-        if self.plan.decision.is_some() {
+        if !self.plan.mode.is_start() {
             self.block.calendar.prefer(self.plan.bucket_length);
         }
         if self.setup.outgrows_cache && self.plan.has_advanced {
@@ -387,10 +385,10 @@ impl<M: Model> Turn<'_, M> {
     fn fit_calendar(&mut self) {
         let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
         // The first round has no length of its own.
-        let length = if self.plan.decision.is_some() {
-            self.plan.bucket_length
-        } else {
+        let length = if self.plan.mode.is_start() {
             self.worker.bucket_length(Time::MAX)
+        } else {
+            self.plan.bucket_length
         };
         self.block.calendar.fit(places, length, &self.setup.tuning);
     }

@@ -43,7 +43,8 @@ impl<M: Model> Turn<'_, M> {
             *spent = Spent { round: self.plan.gvt_rounds, ..Spent::default() };
         }
         let ration = quota.work.div_ceil(STORM_RATION).saturating_sub(spent.work);
-        let (start, work) = (self.worker.work, if self.plan.is_storm { ration } else { quota.work });
+        let (start, work) =
+            (self.worker.work, if self.plan.mode.ahead().is_storm { ration } else { quota.work });
         self.speculate_until(start + work);
         self.block.spent.work += self.worker.work - start;
     }
@@ -55,13 +56,13 @@ impl<M: Model> Turn<'_, M> {
         while self.worker.work < end && self.block.saving_debt == 0 {
             if self.block.calendar.is_crowded(self.block.quota.memory) {
                 self.worker.activity.memory_stalls +=
-                    u64::from(self.block.calendar.earliest() < self.plan.limit);
+                    u64::from(self.block.calendar.earliest() < self.plan.mode.ahead().limit);
                 return;
             }
             if self.worker.work >= next_weighing {
                 if self.block.is_short_of_memory() {
                     self.worker.activity.memory_stalls +=
-                        u64::from(self.block.calendar.has_before(self.plan.limit));
+                        u64::from(self.block.calendar.has_before(self.plan.mode.ahead().limit));
                     return;
                 }
                 next_weighing = self.worker.work + WEIGHING;
@@ -78,7 +79,7 @@ impl<M: Model> Turn<'_, M> {
         if block.revival > last_real && block.calendar.earliest() == block.revival {
             return None;
         }
-        let envelope = block.calendar.pop_before(self.plan.limit)?;
+        let envelope = block.calendar.pop_before(self.plan.mode.ahead().limit)?;
         if envelope.key == block.oversized {
             block.calendar.push(&envelope);
             self.worker.activity.memory_stalls += 1;
@@ -94,7 +95,7 @@ impl<M: Model> Turn<'_, M> {
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
-            if self.plan.is_certain || block.spent.past_the_end >= block.quota.work.div_ceil(8) {
+            if self.plan.mode.ahead().is_certain || block.spent.past_the_end >= block.quota.work.div_ceil(8) {
                 block.calendar.push(&envelope);
                 return None;
             }
@@ -113,7 +114,7 @@ impl<M: Model> Turn<'_, M> {
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
         self.worker.work += work;
         block.saving_debt += block.quota.debt_for_saving(work);
-        self.worker.activity.speculated += u64::from(!self.plan.is_certain);
+        self.worker.activity.speculated += u64::from(!self.plan.mode.ahead().is_certain);
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
@@ -128,7 +129,7 @@ impl<M: Model> Turn<'_, M> {
             self.worker.effects.clear();
         }
         self.record(envelope, Status::Ran, before);
-        if self.plan.is_certain {
+        if self.plan.mode.ahead().is_certain {
             self.note_real_sends();
         }
         self.dispatch();

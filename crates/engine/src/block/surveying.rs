@@ -33,7 +33,7 @@ impl<M: Model> Turn<'_, M> {
         survey.count = survey.count.saturating_add(1);
         survey.countdown =
             (due.len() as u64 + FEW_EVENTS) * WORK_FOR_AN_EVENT.min(4_u64.saturating_pow(survey.count));
-        due.retain(|event| event.key < horizon.max(self.plan.limit));
+        due.retain(|event| event.key < horizon.max(self.plan.mode.ahead().limit));
         if due.is_empty() {
             return;
         }

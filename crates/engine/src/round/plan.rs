@@ -4,18 +4,18 @@ use crossbeam_utils::CachePadded;
 use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
-use super::long_window::{OpenWindow, Verdict};
+use super::long_window::Verdict;
 use super::mail::Mail;
 use super::mailbox::{Bundle, Mailbox};
+use super::mode::Mode;
 use super::routes::Routes;
 use super::scheduler::{Outputs, WorkerOutput};
 use super::summary::Summary;
-use crate::gvt::{Decision, Report};
+use crate::gvt::Report;
 
 /// What every task is told about the round.
 pub(crate) struct RoundPlan {
-    /// What the last GVT means for the run. There is none in the first round, which builds or loads the LPs.
-    pub decision: Option<Decision>,
+    pub mode: Mode,
     /// The base of the narrow events in its mail: the host has nothing to run before this time.
     pub base: Time,
     /// That of the mail that is read in this round.
@@ -27,22 +27,14 @@ pub(crate) struct RoundPlan {
     /// The length of the longest buckets whose quanta can be staged, and that divide the lookahead between blocks evenly. It
     /// is zero if none can be.
     pub bucket_length: Time,
-    /// The long window that the round belongs to.
-    pub long_window: Option<OpenWindow>,
-    /// That on the window which closed with the round before.
+    /// That on the long window which closed with the round before.
     pub verdict: Option<Verdict>,
     /// Whether frames of the next round of GVT must wait until this one has ended, since either may be a long window.
     pub holds_frames: bool,
-    /// Events below this key may run on speculation.
-    pub limit: Key,
-    /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
-    pub is_certain: bool,
     /// Nothing at or after this key may run, because a checkpoint is to be cut there.
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// Whether there is a rollback storm, in which blocks may speculate only a little in each round of GVT.
-    pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
@@ -61,7 +53,13 @@ impl RoundPlan {
     /// The horizon that holds even if a long window is undone.
     #[inline]
     pub fn safe_horizon(&self) -> Key {
-        self.long_window.as_ref().map_or(self.horizon, |window| window.safe_horizon)
+        self.mode.long_window().map_or(self.horizon, |window| window.safe_horizon)
+    }
+
+    /// Whether any event may run on speculation.
+    #[inline]
+    pub fn runs_ahead(&self) -> bool {
+        self.mode.ahead().limit > self.horizon
     }
 
     /// What a block's task was sent in the round that gave these outputs.

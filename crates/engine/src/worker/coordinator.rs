@@ -16,6 +16,7 @@ use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 use crate::round::long_window::Verdict;
+use crate::round::mode::{Ahead, Mode};
 use crate::round::options::{Optimism, Options};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::routes::Routes;
@@ -67,6 +68,8 @@ pub(super) struct Coordinator {
     /// The lookahead that they divide.
     divided: Option<Time>,
     window: Window,
+    /// What that allows in this round of GVT.
+    ahead: Ahead,
     long_windows: LongWindows,
     /// The earliest event that came from another host in the last round.
     imported: Key,
@@ -107,21 +110,17 @@ impl Coordinator {
         let termination = Termination::new(cuts, options.is_cautious);
         Self {
             plan: RoundPlan {
-                decision: None,
+                mode: Mode::Start,
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
                 has_advanced: true,
-                long_window: None,
                 verdict: None,
                 holds_frames: false,
                 bucket_length: Time::ZERO,
-                limit: Key::ZERO,
-                is_certain: false,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
                 gvt_rounds: 0,
-                is_storm: false,
                 may_send_early: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
@@ -149,6 +148,7 @@ impl Coordinator {
             divided: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
+            ahead: Ahead::NONE,
             long_windows: LongWindows::new(options, host),
             imported: Key::MAX,
             counts: Report::EMPTY,
@@ -181,7 +181,7 @@ impl Coordinator {
         let mut host = Report { pace: self.measure_pace(&round, clock), ..host };
         host.window = self.long_windows.note_round(&round, self.imported, &mut self.plan);
         host.window.is_restless |= self.is_restless(host.gvt());
-        if let Some(window) = &self.plan.long_window {
+        if let Mode::LongWindow(window) = &self.plan.mode {
             (self.goal, host.last_real) = (window.end(), window.last_real);
         }
         self.plan.reports.clear();
@@ -189,50 +189,58 @@ impl Coordinator {
             Some(exchange) => {
                 self.work += round.processed;
                 let is_busy =
-                    self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
+                    self.ahead.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
-                    self.plan.holds_frames = self.plan.long_window.is_some() || !host.window.is_restless;
                     // The report says how far the host has run.
-                    self.plan.long_window.iter().for_each(|window| window.end_by(Time::ZERO));
+                    let window = self.plan.mode.long_window().inspect(|window| window.end_by(Time::ZERO));
+                    self.plan.holds_frames = window.is_some() || !host.window.is_restless;
                 }
                 let run = exchange.advance(&host, is_done, &mut self.plan.reports);
                 run.map(|run| self.termination.check(run)).transpose()?
             }
             None => Some(host),
         };
-        let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
-        if self.plan.long_window.is_none() {
+        let before = (self.plan.horizon, self.ahead.limit, self.plan.last_real);
+        if !self.is_in_window() {
             self.plan.last_real = self.plan.last_real.max(host.last_real);
         }
         let last_gvt = self.termination.gvt();
         self.plan.verdict =
             run.and_then(|run| self.long_windows.close(&run, last_gvt, self.stride.span(), &mut self.plan));
         let (host, run) = (self.without_undone(host), run.map(|run| self.without_undone(run)));
-        self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run, least_delay)));
+        let decision = run.map_or(Decision::Continue, |run| self.decide(&run, least_delay));
         self.plan.base = host.gvt().min(self.safe).time();
         self.set_bounds(host.gvt());
+        // A long window lasts until the next GVT.
+        if run.is_some() || !self.is_in_window() {
+            self.plan.mode = Mode::after(decision, self.ahead);
+        }
         if let Some(run) = run.filter(|run| run.gvt() > last_gvt && self.may_open_long_window(run)) {
             self.long_windows.open(run.gvt(), self.stride.span(), &mut self.plan);
         }
-        if let Some(window) = &self.plan.long_window {
+        if let Mode::LongWindow(window) = &self.plan.mode {
             let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
             self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
         }
         self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
         self.plan.may_send_early = self.exchange.is_some()
             && self.plan.gvt_rounds >= self.anti_messages_gone
-            && self.plan.long_window.is_none()
+            && !self.is_in_window()
             && self.plan.verdict.is_none();
 
-        let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
+        let has_changed = before != (self.plan.horizon, self.ahead.limit, self.plan.last_real);
         if self.exchange.is_none() {
-            let is_long = self.plan.long_window.is_some() || self.plan.verdict == Some(Verdict::Undo);
+            let is_long = self.is_in_window() || self.plan.verdict == Some(Verdict::Undo);
             let planned = self.sharing.plan_round(is_long);
             self.solo_work = if self.is_always_solo() { Some(usize::MAX) } else { planned };
         }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
+    }
+
+    fn is_in_window(&self) -> bool {
+        self.plan.mode.long_window().is_some()
     }
 
     fn is_always_solo(&self) -> bool {
@@ -245,14 +253,14 @@ impl Coordinator {
             && !self.window.is_open()
             && host_gvt >= self.safe.max(self.plan.horizon);
         self.balancer.postponed.is_some()
-            || self.exchange.is_some() && self.plan.long_window.is_none() && !is_waiting_for_window
+            || self.exchange.is_some() && !self.is_in_window() && !is_waiting_for_window
     }
 
     fn may_open_long_window(&self, run: &Report) -> bool {
         self.long_windows.is_due()
             && !run.window.is_restless
             && !self.window.is_open()
-            && self.plan.decision == Some(Decision::Continue)
+            && matches!(self.plan.mode, Mode::Plain(_))
             && self.stride.span() == self.lookahead()
     }
 
@@ -318,7 +326,7 @@ impl Coordinator {
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
-        let (time, is_typical) = (pace.elapsed - before, self.plan.decision == Some(Decision::Continue));
+        let (time, is_typical) = (pace.elapsed - before, self.plan.mode.is_routine());
         let is_serial = self.solo_work.is_some() || self.sharing.gains_little();
         if !self.is_always_solo() {
             self.sharing
@@ -343,12 +351,12 @@ impl Coordinator {
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
         (self.pace.busiest, self.work) = (0, 0);
-        self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
+        self.ahead.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
         self.span = self.span_in_step(run.gvt().time());
         let span = self.stride.span().max(self.long_windows.proven_span(run.gvt()));
         let decision = self.termination.decide(run, span);
-        self.plan.is_storm = self.window.is_storm(run);
+        self.ahead.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
             let run =
@@ -386,15 +394,15 @@ impl Coordinator {
         if self.exchange.is_none() {
             plan.horizon = plan.horizon.max(self.long_windows.proven);
         }
-        let limit = match plan.is_certain {
+        let limit = match self.ahead.is_certain {
             // The stride is short, and a sparse run that kept to it would need an exchange for each event.
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),
             // A replay is proven only of what really happens. A wrong guess could send another host something earlier.
             false if self.exchange.is_some() && self.long_windows.proven > gvt => Key::ZERO,
             false => self.window.limit(gvt, self.safe).min(plan.barrier),
         };
-        plan.limit =
-            if plan.is_certain { limit.min(horizon(host_gvt, self.balancer.lookahead)) } else { limit };
+        self.ahead.limit =
+            if self.ahead.is_certain { limit.min(horizon(host_gvt, self.balancer.lookahead)) } else { limit };
         // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds
         // are much quicker than those between hosts, and whatever it sends only after its report waits for the next.
         self.goal = if self.window.is_unbounded() { self.safe } else { self.safe.max(limit) };
@@ -411,7 +419,7 @@ impl Coordinator {
     }
 
     fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {
-        if !matches!(self.plan.decision, None | Some(Decision::Continue | Decision::Prepare(_))) {
+        if !matches!(self.plan.mode, Mode::Plain(_) | Mode::Prepare(..) | Mode::LongWindow(_)) {
             return Some(Demand::Everyone);
         }
         let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
@@ -424,7 +432,7 @@ impl Coordinator {
 
     /// Who is wanted in a round that only reads frames and mail, or runs ahead.
     pub fn demand_while_waiting(&self) -> Demand {
-        let is_much = self.plan.limit > self.plan.horizon || self.recent_bytes / RECENT >= WORTH_SHARING;
+        let is_much = self.plan.runs_ahead() || self.recent_bytes / RECENT >= WORTH_SHARING;
         if is_much { Demand::Many } else { Demand::Solo }
     }
 

@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 
 pub use crate::round::activity::Activity;
 use crate::round::mailbox::Mailbox;
+use crate::round::mode::Mode;
 pub use crate::round::options::{Optimism, Options, Tuning};
 use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
@@ -49,7 +50,7 @@ use warpsim_model::{LpId, Model, Output, Time};
 pub use crate::block::FastPathFailure;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
-use crate::gvt::{Decision, Pace, Report};
+use crate::gvt::{Pace, Report};
 use crate::panics::silence_model_panics;
 use crate::{Diagnostic, Ledger, Malformed, Profile, Traffic};
 
@@ -288,7 +289,7 @@ impl<'p, M: Model> Worker<'p, M> {
             }
         };
         let mut mail = plan.mail_for(block.task, &previous).peekable();
-        let is_routine = plan.decision == Some(Decision::Continue);
+        let is_routine = plan.mode.is_routine();
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
             block.report(0, plan, &mut output.report);
             return Ok((work, None));
@@ -304,7 +305,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_home };
         if work == Work::Messaging {
             // Checkpoints come and go, so they are kept out of the zones. Speculation is not, or it could not reuse what it frees there.
-            let lasts = is_routine || plan.decision.is_none();
+            let lasts = is_routine || plan.mode.is_start();
             enter(owner, lasts.then_some(own_zone));
             self.turn_timed_from = turn
                 .worker
@@ -314,30 +315,24 @@ impl<'p, M: Model> Worker<'p, M> {
                 .map(|clock| clock());
             turn.begin();
         }
-        if work == Work::Messaging && plan.decision.is_some() {
-            if plan.long_window.as_ref().is_some_and(|window| !window.is_first_round) && mail.peek().is_some()
-            {
+        if work == Work::Messaging && !plan.mode.is_start() {
+            if plan.mode.long_window().is_some_and(|window| !window.is_first_round) && mail.peek().is_some() {
                 turn.save_for_window();
             }
             turn.read_mail(mail)?;
             turn.survey_if_due();
         }
         loop {
-            let next = match (work, plan.decision) {
-                (Work::Messaging, None) => Some(Work::Starting),
-                (Work::Messaging, _) if plan.long_window.is_some() => Some(Work::Speculation),
-                (Work::Speculation, _) if let Some(window) = &plan.long_window => {
-                    (!turn.run_in_window(window)?).then_some(work)
-                }
-                (Work::Messaging, Some(Decision::Continue)) => Some(Work::SafeEvents),
-                (Work::Messaging, Some(Decision::Prepare(time))) => {
+            let next = match (work, &plan.mode) {
+                (Work::Messaging, Mode::Start) => Some(Work::Starting),
+                (Work::Messaging, Mode::Plain(_)) => Some(Work::SafeEvents),
+                (Work::Messaging, &Mode::Prepare(time, _)) => {
                     turn.prepare_cut(Key::at(time));
                     Some(Work::SafeEvents)
                 }
-                (Work::Messaging, Some(Decision::Cut(_) | Decision::End(_) | Decision::Finish(..))) => {
-                    Some(Work::Saving)
-                }
-                (Work::Messaging, Some(Decision::Halt(trigger))) => {
+                (Work::Messaging, Mode::LongWindow(_)) => Some(Work::Speculation),
+                (Work::Messaging, Mode::Cut(_) | Mode::End(_) | Mode::Finish(..)) => Some(Work::Saving),
+                (Work::Messaging, &Mode::Halt(trigger)) => {
                     if let Some(bug) = turn.block.diagnose(model, trigger) {
                         self.diagnostic = Some(*bug?);
                     }
@@ -349,16 +344,19 @@ impl<'p, M: Model> Worker<'p, M> {
                     turn.collect_fossils();
                     (!turn.block.is_settling).then_some(Work::Speculation)
                 }
+                (Work::Speculation, Mode::LongWindow(window)) => {
+                    (!turn.run_in_window(window)?).then_some(work)
+                }
                 (Work::Speculation, _) => {
                     turn.speculate();
                     None
                 }
-                (Work::Starting | Work::Saving, decision) => {
-                    match (decision, &self.origin) {
-                        (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)?),
-                        (Some(Decision::Finish(last, next)), _) => turn.finish_in_turn(last, next),
-                        (Some(Decision::End(_)), _) if pool.setup.is_cautious => {}
-                        (Some(Decision::End(last)), _) => turn.finish(last, 0),
+                (Work::Starting | Work::Saving, mode) => {
+                    match (mode, &self.origin) {
+                        (&Mode::Cut(time), _) => self.shards.push(turn.cut(time)?),
+                        (&Mode::Finish(last, next), _) => turn.finish_in_turn(last, next),
+                        (Mode::End(_), _) if pool.setup.is_cautious => {}
+                        (&Mode::End(last), _) => turn.finish(last, 0),
                         (_, Some(checkpoint)) => turn.resume(checkpoint)?,
                         (_, None) => turn.start(),
                     }
@@ -396,18 +394,18 @@ impl<'p, M: Model> Worker<'p, M> {
     /// Its part of what a full round has brought about, now that it has run its tasks.
     fn outcome(&mut self) -> Option<Outcome<M::Statistics>> {
         let ledger = &mut self.workspace.ledger;
-        let outcome = match self.participant.access()?.control.plan.decision {
-            None => return self.origin.take().and(None),
-            Some(Decision::Continue | Decision::Prepare(_) | Decision::Finish(..)) => return None,
-            Some(Decision::Cut(time)) => {
+        let outcome = match self.participant.access()?.control.plan.mode {
+            Mode::Start => return self.origin.take().and(None),
+            Mode::Plain(_) | Mode::Prepare(..) | Mode::LongWindow(_) | Mode::Finish(..) => return None,
+            Mode::Cut(time) => {
                 // The rows that are taken out next belong to this checkpoint, so the shard must not hold them too.
                 ledger.output.spill();
                 self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
             }
-            Some(Decision::Halt(_)) => Outcome::Halted(self.diagnostic.take()),
-            Some(Decision::End(_)) => Outcome::Ended(std::mem::take(ledger)),
+            Mode::Halt(_) => Outcome::Halted(self.diagnostic.take()),
+            Mode::End(_) => Outcome::Ended(std::mem::take(ledger)),
         };
         self.phase = Phase::Reporting;
         Some(outcome)
@@ -448,7 +446,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
         if balancer.note_round(report.processed, report.window.work)
-            || balancer.postponed.is_some() && plan.long_window.is_none()
+            || balancer.postponed.is_some() && plan.mode.long_window().is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }
                 .run(report.gvt())?;
@@ -459,7 +457,7 @@ impl<'p, M: Model> Worker<'p, M> {
             coordinator.close_round(report, self.model.least_delay(), self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
-        if matches!(coordinator.plan.decision, Some(Decision::End(_))) {
+        if matches!(coordinator.plan.mode, Mode::End(_)) {
             self.queue_in_order();
         }
         self.phase = Phase::Opening(closed.demand);
@@ -524,8 +522,8 @@ impl<'p, M: Model> Worker<'p, M> {
 
     /// If it has just [closed](Step::Closed) a round, and the next is to cut a checkpoint: at what time.
     pub fn next_cut(&mut self) -> Option<Time> {
-        match self.participant.closing()?.control.plan.decision {
-            Some(Decision::Cut(time)) => Some(time),
+        match self.participant.closing()?.control.plan.mode {
+            Mode::Cut(time) => Some(time),
             _ => None,
         }
     }

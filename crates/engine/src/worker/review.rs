@@ -24,7 +24,7 @@ impl<M: Model> Review<'_, M> {
     /// Measures the blocks, cuts them afresh if that is worth it, and deals them out. `gvt` is the host's own.
     pub fn run(mut self, gvt: Key) -> Result<(), Malformed> {
         let Closing { control, tasks, .. } = &mut self.round;
-        let is_in_window = control.plan.long_window.is_some();
+        let is_in_window = control.plan.mode.long_window().is_some();
         let postponed = control.balancer.postponed.take().filter(|_| !is_in_window);
         let mut planned = postponed.or_else(|| {
             control.balancer.review(gvt.time(), |task| {

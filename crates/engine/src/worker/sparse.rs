@@ -6,7 +6,8 @@ use warpsim_model::Model;
 
 use super::coordinator::Coordinator;
 use super::pool::Task;
-use crate::gvt::{Decision, Report};
+use crate::gvt::Report;
+use crate::round::mode::Mode;
 use crate::round::plan::RoundOutput;
 use crate::round::scheduler::{Closing, Participant};
 
@@ -18,8 +19,7 @@ const MOST_BLOCKS: usize = 8;
 pub(super) fn open<M: Model>(participant: &mut Participant<Coordinator, Task<M>, RoundOutput<M>>) -> bool {
     let Closing { control: Coordinator { plan, balancer, .. }, mut tasks, outputs } =
         participant.closing().expect("it closed the last round");
-    let is_plain = plan.long_window.is_none() && plan.verdict.is_none() && plan.limit <= plan.horizon;
-    if !is_plain || plan.decision != Some(Decision::Continue) {
+    if !matches!(plan.mode, Mode::Plain(_)) || plan.verdict.is_some() || plan.runs_ahead() {
         return false;
     }
     let (mut chosen, mut count, mut idle) =

@@ -23,6 +23,7 @@ use crate::block::EVENTS_PER_LP;
 use crate::gvt::{Report, WindowReport};
 use crate::partition::HostPlan;
 use crate::round::long_window::{OpenWindow, Verdict};
+use crate::round::mode::Mode;
 use crate::round::options::{Optimism, Options};
 use crate::round::plan::RoundPlan;
 
@@ -91,7 +92,7 @@ impl LongWindows {
             self.own.work = before.work + round.window.work;
             self.own.saving = before.saving + round.window.saving;
         }
-        if let Some(window) = &mut plan.long_window {
+        if let Mode::LongWindow(window) = &mut plan.mode {
             window.end_by(round.exported.min(imported).min(round.trigger).time());
             window.last_real = window.last_real.max(round.last_real);
             window.is_first_round = false;
@@ -100,12 +101,12 @@ impl LongWindows {
     }
 
     /// Takes the report of a round of GVT that began at `start`, and in which lookahead proved `span`. If that was a
-    /// window, this closes it and gives the verdict.
+    /// window, this gives the verdict on it.
     pub fn close(&mut self, run: &Report, start: Key, span: Time, plan: &mut RoundPlan) -> Option<Verdict> {
         let events = run.processed.wrapping_sub(std::mem::replace(&mut self.processed, run.processed));
         let is_quiet = run.window.notice.0 >= span.0.saturating_mul(LONG_NOTICE);
         (self.own, self.quiet) = (WindowReport::EMPTY, if is_quiet { self.quiet + 1 } else { 0 });
-        let Some(window) = plan.long_window.take() else {
+        let Mode::LongWindow(window) = &plan.mode else {
             self.payoff.note_plain_round(run, events, self.quiet >= LONG_SPELL);
             return None;
         };
@@ -127,7 +128,7 @@ impl LongWindows {
     pub fn open(&self, gvt: Key, span: Time, plan: &mut RoundPlan) {
         let end = gvt.time().saturating_add(self.length.of(span)).min(plan.barrier.time());
         if end > gvt.time().saturating_add(span) && gvt >= self.proven {
-            plan.long_window = Some(OpenWindow::new(plan.horizon, end, plan.last_real, !self.has_peers));
+            plan.mode = Mode::LongWindow(OpenWindow::new(plan.horizon, end, plan.last_real, !self.has_peers));
         }
     }
 }

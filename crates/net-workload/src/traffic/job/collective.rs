@@ -15,7 +15,6 @@ use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
 use super::rail_trees::RailTrees;
-use super::slices;
 use crate::host_costs::HostCosts;
 use crate::reduction::Portion;
 
