@@ -9,13 +9,14 @@ use std::collections::BTreeSet;
 use warpsim_catalog::Owners;
 use warpsim_model::{LpId, Segment, Time};
 
-use crate::units::Units;
+use crate::units::{Units, lookaheads};
 
 /// Islands are of no use if the busiest host would have this many times its share of them.
 const MOST_UNEVEN: f64 = 1.5;
 
 /// Deals the islands to hosts with these `capacities`, unless they are too few. Neighbours tend to be busy together, so
-/// they go to different hosts. So do the stretches of other units between them, which have the spines.
+/// they go to different hosts. So do the stretches of other units between them, which have the spines. Each pod deals
+/// those alike, so that a packet which goes up by one spine comes down by another of the same host.
 pub(crate) fn deal(layout: &[Segment], flows: &[[LpId; 2]], capacities: &[usize]) -> Option<Owners> {
     let units = Units::new(layout, Time::ZERO);
     let (islands, weight_of) =
@@ -30,7 +31,13 @@ pub(crate) fn deal(layout: &[Segment], flows: &[[LpId; 2]], capacities: &[usize]
             _ => stretches.push(vec![unit]),
         }
     }
-    deal_in_turn(&stretches, |_| 1.0, capacities, &mut hosts);
+    let pods = Units::new(layout, lookaheads(layout).first().copied().unwrap_or_default());
+    let pod_of = |stretch: &[usize]| pods.ends.partition_point(|&end| end < units.ends[stretch[0]]);
+    let by_pod = Vec::from_iter(stretches.chunk_by(|a, b| pod_of(a) == pod_of(b)));
+    let are_pods_large = by_pod.len() * capacities.len() <= stretches.len();
+    for part in if are_pods_large { by_pod } else { vec![&stretches[..]] } {
+        deal_in_turn(part, |_| 1.0, capacities, &mut hosts);
+    }
     let ends = units.ends.iter().copied().zip(hosts.into_iter().flatten());
     (islands.len() >= capacities.len() && unevenness <= MOST_UNEVEN)
         .then(|| Owners::new(capacities.len(), ends))

@@ -79,24 +79,33 @@ fn rings_end_up_on_one_host_each_whichever_lps_of_a_stage_they_join() {
 
 /// The first partition of two pods, each of 16 leaves with a spine after every second one, for a model that expects flows
 /// from each leaf to its `partner`.
-fn first_partition(partner: impl Fn(u32) -> u32) -> Vec<[usize; 3]> {
+fn first_partition(hosts: u32, partner: impl Fn(u32) -> u32) -> Vec<[usize; 3]> {
     let lookahead = |lp| Time::from_ns(if lp % 24 == 23 { 1000 } else { 700 });
     let layout = Vec::from_iter((0..48).map(|lp| Segment { lps: 1, weight: 1, lookahead: lookahead(lp) }));
     let flows = (0..32).map(|leaf| [leaf, partner(leaf)].map(|leaf| LpId(leaf + leaf / 2)));
     let outlook = Arc::new(Outlook { flows: flows.collect() });
-    let working = Vec::from_iter((0..HOSTS).map(|host| (HostId(host), 1)));
+    let working = Vec::from_iter((0..hosts).map(|host| (HostId(host), 1)));
     let partition = Sharing::default().expecting(&outlook).partition(&layout, &working);
     Vec::from_iter((0..48).filter_map(|lp| partition.owners().rank_of(lp))).as_chunks().0.to_vec()
 }
 
 #[test]
 fn each_host_starts_with_one_rail_and_one_spine_of_each_pod() {
-    let hosts = first_partition(|leaf| leaf ^ 8);
+    let hosts = first_partition(HOSTS, |leaf| leaf ^ 8);
     assert!(hosts.into_iter().enumerate().all(|(nth, it)| it == [2 * nth % 8, (2 * nth + 1) % 8, nth % 8]));
 }
 
 #[test]
+fn the_spines_of_one_index_share_a_host_however_many_hosts_there_are() {
+    for count in 2..=HOSTS {
+        let spines = Vec::from_iter(first_partition(count, |leaf| leaf ^ 8).into_iter().map(|it| it[2]));
+        assert_eq!(spines[..8], spines[8..], "{count} hosts");
+        assert!((0..count as usize).all(|host| spines.contains(&host)));
+    }
+}
+
+#[test]
 fn flows_that_make_fewer_islands_than_there_are_hosts_leave_neighbours_together() {
-    let hosts = first_partition(|leaf| leaf / 16 * 16 + (leaf + 1) % 16);
+    let hosts = first_partition(HOSTS, |leaf| leaf / 16 * 16 + (leaf + 1) % 16);
     assert!(hosts.as_flattened().is_sorted());
 }
