@@ -26,6 +26,7 @@ Some things that the entries take for granted:
 - [How far to run ahead](window.md): five rules for the window of optimism, and why each fell short.
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
+- [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
@@ -67,6 +68,7 @@ Some things that the entries take for granted:
 
 ## Speed on many machines
 
+- [Hosts with clocks of their own](space-time.md): a training step is one causal chain, and two exact prototypes that were not built in.
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
