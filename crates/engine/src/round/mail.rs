@@ -10,6 +10,7 @@ use crossbeam_utils::CachePadded;
 use super::mailbox::{Bundle, Mailbox};
 use super::routes::Routes;
 use super::sorted_mail::SortedMail;
+use super::summary::Receivers;
 
 /// All that one worker sends in one round.
 pub(crate) struct Mail<E> {
@@ -69,6 +70,11 @@ impl<E: Copy> Mail<E> {
     #[inline]
     pub fn for_block(&self, task: usize) -> impl Iterator<Item = Bundle<'_, E>> + Clone {
         self.sorted.bundles(task)
+    }
+
+    /// The blocks that it has sorted anything for.
+    pub fn receivers(&self) -> Receivers {
+        self.sorted.hint
     }
 
     /// Starts to fetch what says where that is.

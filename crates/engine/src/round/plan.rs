@@ -10,7 +10,7 @@ use super::mailbox::{Bundle, Mailbox};
 use super::mode::Mode;
 use super::routes::Routes;
 use super::scheduler::{Outputs, WorkerOutput};
-use super::summary::Summary;
+use super::summary::{Receivers, Summary};
 use crate::gvt::Report;
 
 /// What every task is told about the round.
@@ -40,8 +40,8 @@ pub(crate) struct RoundPlan {
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
     /// a report that begins or ends a long window.
     pub may_send_early: bool,
-    /// The workers that sent mail in the round before.
-    pub senders: Vec<usize>,
+    /// The workers that sent mail in the round before, and to which blocks.
+    pub senders: Vec<(usize, Receivers)>,
     /// The reports that the links are to send, each with its step in the round between hosts.
     pub reports: Vec<(usize, Report)>,
     /// How many tasks there are, and which has each LP. They seldom change, so they are kept apart from the rest.
@@ -69,8 +69,10 @@ impl RoundPlan {
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = Bundle<'a, M::Event>> + Clone {
-        self.senders.iter().for_each(|&sender| outputs.of(sender).mail.prefetch_for_block(task));
-        self.senders.iter().flat_map(move |&sender| outputs.of(sender).mail.for_block(task))
+        let senders = self.senders.iter().filter(move |(_, receivers)| receivers.may_have(task));
+        let mails = senders.map(|&(sender, _)| &outputs.of(sender).mail);
+        mails.clone().for_each(|mail| mail.prefetch_for_block(task));
+        mails.flat_map(move |mail| mail.for_block(task))
     }
 
     /// The same for a link.
@@ -79,7 +81,7 @@ impl RoundPlan {
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = &'a Mailbox<M::Event>> + Clone {
-        self.senders.iter().filter_map(move |&sender| outputs.of(sender).mail.for_link(task))
+        self.senders.iter().filter_map(move |&(sender, _)| outputs.of(sender).mail.for_link(task))
     }
 }
 
@@ -115,7 +117,7 @@ impl<M: Model> Default for RoundOutput<M> {
 impl<M: Model> WorkerOutput for RoundOutput<M> {
     #[inline]
     fn summary(&self) -> Summary {
-        Summary::new(&self.report, self.first_mailed, self.has_mail)
+        Summary::new(&self.report, self.first_mailed, self.has_mail, self.mail.receivers())
     }
 
     fn reset(&mut self) {

@@ -13,6 +13,7 @@ use warpsim_model::{LpId, prefetch_at, prefetch_one};
 
 use super::mailbox::{AntiMessage, Bundle, Mailbox, PATIENCE, SPARE_ROOM};
 use super::routes::Routes;
+use super::summary::Receivers;
 
 /// Most of a mailbox has left the cache by the time that it is sorted. It is fetched so many items ahead.
 const AHEAD: usize = 48;
@@ -26,6 +27,7 @@ pub(super) struct SortedMail<E> {
     /// The tasks that have mail, and the place of each one's last label.
     receivers: FixedBitSet,
     last_labels: Vec<u32>,
+    pub hint: Receivers,
     sorter: Sorter,
     too_roomy: u8,
 }
@@ -58,8 +60,8 @@ impl<E> Default for SortedMail<E> {
     fn default() -> Self {
         let (labels, events, anti_messages, arrivals, refunds) = Default::default();
         let lists = Lists { labels, tasks: 0, events, anti_messages, arrivals, refunds }.into();
-        let (filled, later_labels, receivers, last_labels, sorter, too_roomy) = Default::default();
-        Self { lists, filled, later_labels, receivers, last_labels, sorter, too_roomy }
+        let (filled, later_labels, receivers, last_labels, hint, sorter, too_roomy) = Default::default();
+        Self { lists, filled, later_labels, receivers, last_labels, hint, sorter, too_roomy }
     }
 }
 
@@ -85,6 +87,7 @@ impl<E: Copy> SortedMail<E> {
         sorter.deal((arrivals, |it| it.address().to()), routes, &mut lists.arrivals, (ARRIVALS, filled));
         sorter.deal((refunds, |it| it.address().to()), routes, &mut lists.refunds, (REFUNDS, filled));
         for task in sorter.receivers.ones() {
+            self.hint.insert(task);
             let mut place = task;
             if self.receivers.put(task) {
                 (place, self.later_labels) = (tasks + self.later_labels, self.later_labels + 1);
@@ -131,7 +134,7 @@ impl<E: Copy> SortedMail<E> {
         let Lists { labels, events, anti_messages, arrivals, refunds, .. } = &mut *self.lists;
         self.receivers.ones().for_each(|task| labels[task].next = 0);
         self.receivers.clear();
-        self.later_labels = 0;
+        (self.later_labels, self.hint) = Default::default();
         let room = events.len() + anti_messages.len() + arrivals.len() + refunds.len();
         let needed = take(&mut self.filled).iter().map(|&filled| SPARE_ROOM + 8 * filled as usize).sum();
         self.too_roomy = if room > needed { self.too_roomy + 1 } else { 0 };

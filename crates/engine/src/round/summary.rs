@@ -7,13 +7,31 @@ use warpsim_model::kernel::Key;
 
 use crate::gvt::{Pace, Report, WindowReport};
 
+/// A set of tasks, and of all whose numbers differ from theirs by a multiple of 64. It spares most blocks a look at most mail.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Receivers(u64);
+
+impl Receivers {
+    #[inline]
+    pub fn insert(&mut self, task: usize) {
+        self.0 |= 1 << (task % 64);
+    }
+
+    #[inline]
+    pub fn may_have(self, task: usize) -> bool {
+        self.0 >> (task % 64) & 1 == 1
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
     floor: Key,
     last_real: Key,
-    pub first_mailed: Time,
-    committed: u32,
-    processed: u32,
+    pub receivers: Receivers,
+    /// How long after the floor the first of its mail is due, or `u32::MAX` if the output must be asked.
+    first_mailed: u32,
+    committed: u16,
+    processed: u16,
     waited: u32,
     rolled_back: u8,
     is_restless: bool,
@@ -27,13 +45,15 @@ const _: () = assert!(size_of::<Summary>() + size_of::<u64>() <= 64);
 
 impl Summary {
     #[inline]
-    pub fn new(report: &Report, first_mailed: Key, has_mail: bool) -> Self {
+    pub fn new(report: &Report, first_mailed: Key, has_mail: bool, receivers: Receivers) -> Self {
+        let wait = first_mailed.time().0.checked_sub(report.floor.time().0);
         let summary = Self {
             floor: report.floor,
             last_real: report.last_real,
-            first_mailed: first_mailed.time(),
-            committed: report.committed as u32,
-            processed: report.processed as u32,
+            receivers,
+            first_mailed: wait.and_then(|wait| wait.try_into().ok()).unwrap_or(u32::MAX),
+            committed: report.committed as u16,
+            processed: report.processed as u16,
             waited: report.pace.waited as u32,
             rolled_back: report.rolled_back as u8,
             is_restless: report.window.is_restless,
@@ -41,6 +61,12 @@ impl Summary {
             is_whole: true,
         };
         Self { is_whole: summary.report().as_ref() == Some(report), ..summary }
+    }
+
+    /// When the first of its mail is due, if that fitted.
+    #[inline]
+    pub fn first_mailed(&self) -> Option<Time> {
+        (self.first_mailed < u32::MAX).then(|| self.floor.time() + Time(self.first_mailed.into()))
     }
 
     /// The report that it was made from, if that fitted.

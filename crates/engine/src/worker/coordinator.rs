@@ -299,15 +299,16 @@ impl Coordinator {
             report = report.merge(own);
             busiest = busiest.max(own.committed);
             report.window.work = report.window.work.max(own.processed);
-            self.plan.senders.extend(summary.has_mail.then_some(worker));
+            self.plan.senders.extend(summary.has_mail.then_some((worker, summary.receivers)));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
                 if output.has_remote_anti_messages {
                     self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
                 }
                 self.imported = self.imported.min(output.first_imported);
-            } else if summary.first_mailed < Time::MAX {
-                report.window.note_crossing(self.plan.horizon, Key::at(summary.first_mailed));
+            } else if summary.has_mail {
+                let first = summary.first_mailed().map_or_else(|| output.first_mailed, Key::at);
+                report.window.note_crossing(self.plan.horizon, first);
             }
         }
         self.pace.busiest = self.pace.busiest.saturating_add(busiest);

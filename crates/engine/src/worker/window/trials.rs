@@ -26,6 +26,8 @@ pub(super) struct Trials {
     /// The run's totals when the setting last changed, and when the period that is being timed began.
     switched: Period,
     period_began: Period,
+    /// How long the last two settings were in force, the later first.
+    spells: [f64; 2],
     /// What is known of the setting in force, and of the other.
     own: Record,
     rival: Record,
@@ -83,6 +85,7 @@ impl Trials {
 
     fn switch(&mut self, now: Period) {
         self.rival = std::mem::take(&mut self.own);
+        self.spells = [now.time - self.switched.time, self.spells[0]];
         (self.is_open, self.switched) = (!self.is_open, now);
     }
 
@@ -94,8 +97,10 @@ impl Trials {
         let loss = self.rival.trial_time.unwrap_or(0.0) * (1.0 - rival_speed);
         // If traffic has thinned since the last trial, there are fewer events to undo, and each is less likely to be.
         let thinning = if self.is_open { 1.0 } else { (own.density() / rival.density()).min(1.0) };
-        // A trial may have been unlucky, so one that came early in the run does not decide all of the rest.
-        Backoff::after(loss * thinning * thinning).at_most(RECENT * self.switched.time)
+        // A trial may have been unlucky, so one that came early in the run does not decide all of the rest. On a lone host it
+        // is so short that one stall outweighs it, and the stall itself must not count.
+        let before = if self.has_peers { self.switched.time } else { self.spells[1] };
+        Backoff::after(loss * thinning * thinning).at_most(RECENT * before)
     }
 
     /// Whether rounds without speculation hold so little work that longer ones might pay. The `latest` period must too.
