@@ -14,8 +14,8 @@ pub(super) const TICK_PS: u64 = 1024;
 const SLOTS: usize = 4096;
 /// A slot's list is put aside when it has so many events, so that it is never copied to grow. No longer one is used again.
 const PAGE: usize = 128;
-/// The most empty lists that are kept.
-const SPARE: usize = 4 * SLOTS;
+/// The most empty lists that are kept, besides those that were emptied last.
+const SPARE: usize = 512;
 
 pub(super) struct EventQueue<E> {
     tick: u64,
@@ -123,11 +123,10 @@ impl<E> EventQueue<E> {
 
     /// Takes back lists whose events are no longer needed.
     pub fn recycle(&mut self, lists: impl IntoIterator<Item = Vec<Envelope<E>>>) {
+        self.spare.truncate(SPARE);
         for mut list in lists.into_iter().filter(|list| (1..=PAGE).contains(&list.capacity())) {
             list.clear();
-            if self.spare.len() < SPARE {
-                self.spare.push(list);
-            }
+            self.spare.push(list);
         }
     }
 
