@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use warpsim_model::kernel::{Key, Spacing};
-use warpsim_model::{Model, Segment, Time, prefetch_one};
+use warpsim_model::{Model, Segment, Time};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::choice::{Merging, SOLO_ROUNDS, Sharing};
@@ -120,6 +120,7 @@ impl Coordinator {
                 bucket_length: Time::ZERO,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
+                overload: usize::MAX,
                 gvt_rounds: 0,
                 may_send_early: false,
                 senders: Vec::new(),
@@ -286,19 +287,22 @@ impl Coordinator {
 
     /// Merges the workers' reports.
     pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
-        // The whole host waits for this, and most of what it reads is in other cores' caches.
-        if self.solo_work.is_none() {
-            prefetch_one(self);
-            outputs.prefetch();
+        self.sharing.prefetch();
+        let (mut brief, mut report) = (Report::EMPTY, Report::EMPTY);
+        #[inline(always)]
+        fn add(all: &mut Report, own: Report) {
+            *all = all.merge(own);
+            (all.pace.busiest, all.window.work) =
+                (all.pace.busiest.max(own.committed), all.window.work.max(own.processed));
         }
-        let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
         for (worker, summary, output) in outputs.iter() {
-            let own = if let Some(own) = summary.report() { own } else { output.report };
-            report = report.merge(own);
-            busiest = busiest.max(own.committed);
-            report.window.work = report.window.work.max(own.processed);
+            // Most of a summary's report is known to be empty, so merging it by itself takes few instructions.
+            match summary.report() {
+                Some(own) => add(&mut brief, own),
+                None => add(&mut report, output.report),
+            }
             self.plan.senders.extend(summary.has_mail.then_some((worker, summary.receivers)));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
@@ -311,7 +315,8 @@ impl Coordinator {
                 report.window.note_crossing(self.plan.horizon, first);
             }
         }
-        self.pace.busiest = self.pace.busiest.saturating_add(busiest);
+        let mut report = report.merge(brief);
+        self.pace.busiest = self.pace.busiest.saturating_add(std::mem::take(&mut report.pace.busiest));
         report
     }
 

@@ -47,8 +47,8 @@ pub(super) struct Balancer {
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
-    /// If some workers are off duty: the work in a round after which one of the crew calls for their help.
-    pub overload: Option<usize>,
+    /// See [`RoundPlan::overload`](crate::round::plan::RoundPlan::overload).
+    pub overload: usize,
     has_peers: bool,
     planner: Planner,
     workers: usize,
@@ -86,7 +86,7 @@ impl Balancer {
             postponed: None,
             unmerged: None,
             wants_merged: false,
-            overload: None,
+            overload: usize::MAX,
             has_peers: plan.has_peers(),
             planner,
             workers,
@@ -215,7 +215,7 @@ impl Balancer {
         if !self.has_peers {
             let size = crew::gather(&mut queued, self.workers);
             let usual = self.usual_most as usize;
-            self.overload = (size < self.workers).then_some(OVERLOAD * usual);
+            self.overload = if size < self.workers { OVERLOAD * usual } else { usize::MAX };
         }
         parts.zip(queued).filter_map(|(part, (_, worker))| Some((worker, part.task?))).collect()
     }

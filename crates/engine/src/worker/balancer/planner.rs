@@ -124,8 +124,9 @@ impl Planner {
             short_rounds: if plan.has_peers() { SHORT_ROUNDS_IN_A_CLUSTER } else { SHORT_ROUNDS },
         };
         let weight: u64 = plan.lps().into_iter().map(|lps| planner.weight(&planner.part(lps, 0, 0))).sum();
-        [planner.heaviest, planner.heaviest_idle] =
-            [1, IDLE_BLOCKS].map(|blocks| (blocks * plan.block_weight).min(weight / workers as u64) * 5 / 4);
+        let share = weight / workers as u64;
+        planner.heaviest = plan.block_weight.min(share) * 5 / 4;
+        planner.heaviest_idle = (IDLE_BLOCKS * plan.block_weight).min(share / 2);
         planner
     }
 

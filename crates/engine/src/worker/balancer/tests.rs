@@ -1,5 +1,6 @@
 //! The balancer under made-up loads, on 32 workers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::*;
@@ -110,4 +111,23 @@ fn blocks_that_were_merged_for_one_worker_are_cut_as_before() {
     host.balancer.want_merged(false);
     host.run(1000, |_| 1);
     assert_eq!(blocks(&host), before);
+}
+
+#[test]
+fn workers_are_on_duty_only_while_there_are_busy_blocks_for_them() {
+    let mut host = Host::new(64, Time(10));
+    let mut crew_after = |busy: u32| {
+        host.run(2000, |lp| if lp < busy * 32 { 300 } else { 0 });
+        let crew = BTreeSet::from_iter(host.balancer.deal().into_iter().map(|(worker, _)| worker));
+        (crew.len(), host.balancer.overload < usize::MAX)
+    };
+    assert_eq!([crew_after(4), crew_after(64), crew_after(7)], [(4, true), (WORKERS, false), (7, true)]);
+}
+
+#[test]
+fn blocks_that_are_nearly_idle_grow_beyond_the_cache_and_are_cut_again_for_a_burst() {
+    let mut host = Host::new(1024, LOCAL);
+    host.run(20_000, |lp| u64::from(lp % 1000 == 0) * 5);
+    assert!(host.balancer.parts.len() < 4 * WORKERS, "{} blocks", host.balancer.parts.len());
+    assert!(host.run(200, |lp| if lp < 128 * 32 { 1000 } else { 0 }) < 1.3);
 }

@@ -122,3 +122,21 @@ fn a_lone_hosts_window_shuts_within_two_rounds_of_a_burst() {
     run_rounds(&DENSE, 2, &mut window, &mut run);
     assert!(!window.is_open());
 }
+
+#[test]
+fn a_lone_host_soon_repeats_a_first_trial_that_was_lost_to_a_stall() {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), false), no_rounds());
+    run.pace.elapsed += 50_000_000;
+    while !window.is_open() {
+        run_rounds(&THIN, 1, &mut window, &mut run);
+    }
+    run_rounds(&THIN, 6, &mut window, &mut run);
+    run.pace.elapsed += 500_000_000;
+    run_rounds(&THIN, 8, &mut window, &mut run);
+    assert!(!window.is_open());
+    let shut = run.pace.elapsed;
+    while !window.is_open() {
+        run_rounds(&THIN, 1, &mut window, &mut run);
+    }
+    assert!(run.pace.elapsed - shut < 20_000_000, "it stayed shut for {} ns", run.pace.elapsed - shut);
+}
