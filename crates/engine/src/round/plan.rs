@@ -4,54 +4,46 @@ use crossbeam_utils::CachePadded;
 use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
-use super::long_window::{OpenWindow, Verdict};
+use super::long_window::Verdict;
 use super::mail::Mail;
 use super::mailbox::{Bundle, Mailbox};
+use super::mode::Mode;
 use super::routes::Routes;
 use super::scheduler::{Outputs, WorkerOutput};
-use super::summary::Summary;
-use crate::gvt::{Decision, Report};
+use super::summary::{Receivers, Summary};
+use crate::gvt::Report;
 
 /// What every task is told about the round.
 pub(crate) struct RoundPlan {
-    /// What the last GVT means for the run. There is none in the first round, which builds or loads the LPs.
-    pub decision: Option<Decision>,
+    pub mode: Mode,
     /// The base of the narrow events in its mail: the host has nothing to run before this time.
     pub base: Time,
     /// That of the mail that is read in this round.
     pub mail_base: Time,
     /// No block can be sent anything below this key any more, once it has read its mail.
     pub horizon: Key,
-    /// The same for the blocks of each layer, if the round has [skewed fronts](crate::gvt::fronts).
-    pub fronts: Vec<Time>,
-    /// Whether any of those is later than in the round before. If not, most turns only read their mail.
+    /// Whether that is later than in the round before. If not, most turns only read their mail.
     pub has_advanced: bool,
     /// The length of the longest buckets whose quanta can be staged, and that divide the lookahead between blocks evenly. It
     /// is zero if none can be.
     pub bucket_length: Time,
-    /// The long window that the round belongs to.
-    pub long_window: Option<OpenWindow>,
-    /// That on the window which closed with the round before.
+    /// That on the long window which closed with the round before.
     pub verdict: Option<Verdict>,
     /// Whether frames of the next round of GVT must wait until this one has ended, since either may be a long window.
     pub holds_frames: bool,
-    /// Events below this key may run on speculation.
-    pub limit: Key,
-    /// Whether those are all certain to happen, and have a history only so that a cut can undo them.
-    pub is_certain: bool,
     /// Nothing at or after this key may run, because a checkpoint is to be cut there.
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// Whether there is a rollback storm, in which blocks may speculate only a little in each round of GVT.
-    pub is_storm: bool,
+    /// The work in a round after which a worker calls for the help of those that are off duty, if there are any.
+    pub overload: usize,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
     /// a report that begins or ends a long window.
     pub may_send_early: bool,
-    /// The workers that sent mail in the round before.
-    pub senders: Vec<usize>,
+    /// The workers that sent mail in the round before, and to which blocks.
+    pub senders: Vec<(usize, Receivers)>,
     /// The reports that the links are to send, each with its step in the round between hosts.
     pub reports: Vec<(usize, Report)>,
     /// How many tasks there are, and which has each LP. They seldom change, so they are kept apart from the rest.
@@ -63,7 +55,13 @@ impl RoundPlan {
     /// The horizon that holds even if a long window is undone.
     #[inline]
     pub fn safe_horizon(&self) -> Key {
-        self.long_window.as_ref().map_or(self.horizon, |window| window.safe_horizon)
+        self.mode.long_window().map_or(self.horizon, |window| window.safe_horizon)
+    }
+
+    /// Whether any event may run on speculation.
+    #[inline]
+    pub fn runs_ahead(&self) -> bool {
+        self.mode.ahead().limit > self.horizon
     }
 
     /// What a block's task was sent in the round that gave these outputs.
@@ -73,8 +71,10 @@ impl RoundPlan {
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = Bundle<'a, M::Event>> + Clone {
-        self.senders.iter().for_each(|&sender| outputs.of(sender).mail.prefetch_for_block(task));
-        self.senders.iter().flat_map(move |&sender| outputs.of(sender).mail.for_block(task))
+        let senders = self.senders.iter().filter(move |(_, receivers)| receivers.may_have(task));
+        let mails = senders.map(|&(sender, _)| &outputs.of(sender).mail);
+        mails.clone().for_each(|mail| mail.prefetch_for_block(task));
+        mails.flat_map(move |mail| mail.for_block(task))
     }
 
     /// The same for a link.
@@ -83,7 +83,7 @@ impl RoundPlan {
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
     ) -> impl Iterator<Item = &'a Mailbox<M::Event>> + Clone {
-        self.senders.iter().filter_map(move |&sender| outputs.of(sender).mail.for_link(task))
+        self.senders.iter().filter_map(move |&(sender, _)| outputs.of(sender).mail.for_link(task))
     }
 }
 
@@ -119,7 +119,7 @@ impl<M: Model> Default for RoundOutput<M> {
 impl<M: Model> WorkerOutput for RoundOutput<M> {
     #[inline]
     fn summary(&self) -> Summary {
-        Summary::new(&self.report, self.first_mailed, self.has_mail)
+        Summary::new(&self.report, self.first_mailed, self.has_mail, self.mail.receivers())
     }
 
     fn reset(&mut self) {
