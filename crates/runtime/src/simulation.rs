@@ -17,7 +17,7 @@ use warpsim_model::kernel::{DeferredRows, Rows, Shares, TableSize};
 use warpsim_model::{Divergence, LpId, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::huge_pages::HugePages;
-use crate::shared::{AddressSpace, SharedHeap};
+use crate::shared::{AddressSpace, Pages, SharedHeap};
 use crate::{Template, Witness, WitnessProcess};
 
 /// What the runtime and the program need of a model.
@@ -199,7 +199,7 @@ impl<M: Model> Simulation for M {
         };
         let twin = (twin as &dyn Any).downcast_ref().expect("a twin is of the same model");
         // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
-        let heap = SharedHeap::create(1, AddressSpace::Half, true)
+        let heap = SharedHeap::create(1, AddressSpace::Half, Pages::HugeOnceFull)
             .expect("a process can make a heap for one checked run");
         let checker = Checker::new(self, twin)
             .watch_memory(SharedHeap::private_frees)

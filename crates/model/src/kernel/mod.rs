@@ -28,7 +28,7 @@ pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
 pub(crate) use stubs::sort_few;
-pub use vectors::by_vectors;
+pub use vectors::{only_with_avx512, with_avx2};
 
 pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};

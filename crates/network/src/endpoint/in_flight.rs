@@ -133,6 +133,7 @@ impl InFlight {
             let gone = self.answered.unbounded_shl(unused as u32).leading_ones();
             self.recent.drain(..gone as usize);
             self.answered &= u32::MAX.unbounded_shr(unused as u32 + gone);
+            self.release_spare();
         }
         if self.answered.leading_zeros() == 0 {
             self.tidy();
@@ -149,6 +150,11 @@ impl InFlight {
         while self.recent.front().is_some_and(|oldest| oldest.piece.payload == 0) {
             self.recent.pop_front();
         }
+        self.release_spare();
+    }
+
+    #[inline]
+    fn release_spare(&mut self) {
         // A busy sender's list would otherwise grow and shrink every few messages.
         if self.recent.capacity() > SHORT {
             self.recent.release_spare();

@@ -19,7 +19,7 @@ use dlmalloc::Dlmalloc;
 use rustix::process::{Resource, getrlimit};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 
-use super::granules::{GRANULE, Granules, STRETCH};
+use super::granules::{GRANULE, Granules, Pages, STRETCH};
 
 /// How long to sleep between tries, once a lock has been held for longer than any allocation takes.
 const RETRY: Duration = Duration::from_micros(200);
@@ -176,7 +176,7 @@ impl Source {
     fn take_granules(&self, size: usize) -> Option<(*mut u8, usize)> {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
         // A large list stays on small pages, since it may never be filled.
-        let wants_huge_page = taken >= FEW_GRANULES && count == 1;
+        let wants_huge_page = (taken >= FEW_GRANULES || self.granules.pages == Pages::Huge) && count == 1;
         let is_allowed = count <= self.limit.get() - taken;
         let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
         self.taken.set(taken + count);

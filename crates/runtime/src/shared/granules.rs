@@ -27,6 +27,16 @@ pub(crate) enum AddressSpace {
     Half = 2,
 }
 
+/// Whether granules are huge pages, each of which is all in memory however little of it is used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pages {
+    Small,
+    /// Only once an arena has outgrown them, or has many.
+    HugeOnceFull,
+    /// For arenas that are sure to be large. That spares each granule 512 faults and a copy.
+    Huge,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Granules {
     /// The granules begin at `base`, and this many have been handed out.
@@ -36,8 +46,7 @@ pub(super) struct Granules {
     owners: &'static [AtomicU32],
     /// For each stretch: one more than the number of the zone that it belongs to, or else zero.
     zones: &'static [AtomicU32],
-    /// Whether a granule may be a huge page, which is all in memory however little of it is used.
-    pub allows_huge_pages: bool,
+    pub pages: Pages,
 }
 
 // SAFETY: `base` points to memory that every thread and every worker may use.
@@ -66,7 +75,7 @@ impl Granules {
             used,
             owners: shared_zeros(count)?,
             zones: shared_zeros(count * (GRANULE / STRETCH))?,
-            allows_huge_pages: true,
+            pages: Pages::HugeOnceFull,
         })
     }
 
@@ -76,7 +85,7 @@ impl Granules {
         let first = self.used.fetch_update(Relaxed, Relaxed, after).ok()?;
         self.owners[first..first + count].iter().for_each(|owner| owner.store(arena as u32, Relaxed));
         let start = self.base.wrapping_add(first * GRANULE);
-        if wants_huge_page && self.allows_huge_pages {
+        if wants_huge_page && self.pages != Pages::Small {
             // SAFETY: the granule is this arena's and holds nothing yet.
             unsafe { start.write(0) };
             self.make_huge(start);
@@ -86,7 +95,7 @@ impl Granules {
 
     /// Turns a granule that has been written to into a huge page. Where that fails, its pages only stay small.
     pub fn make_huge(&self, start: *mut u8) {
-        if self.allows_huge_pages {
+        if self.pages != Pages::Small {
             // SAFETY: the advice changes no contents.
             unsafe { libc::madvise(start.cast(), GRANULE, COLLAPSE) };
         }

@@ -18,7 +18,7 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::arena::Arena;
-use super::granules::{AddressSpace, Granules, shared_slice};
+use super::granules::{AddressSpace, Granules, Pages, shared_slice};
 use crate::witness::undo::UndoableOrSystem;
 
 /// What `dlmalloc` aligns every allocation to.
@@ -48,9 +48,9 @@ pub(crate) struct SharedHeap {
 
 impl SharedHeap {
     /// Makes this process's heap. It can have only one.
-    pub fn create(arenas: usize, space: AddressSpace, allows_huge_pages: bool) -> io::Result<&'static Self> {
+    pub fn create(arenas: usize, space: AddressSpace, pages: Pages) -> io::Result<&'static Self> {
         let mut granules = Granules::map(arenas, space)?;
-        granules.allows_huge_pages = allows_huge_pages;
+        granules.pages = pages;
         let arenas = shared_slice(arenas, |number| Arena::new(granules, number))?;
         let each = LEAST_ZONES.max(ZONES / arenas.len());
         let zones = shared_slice(arenas.len() * each, |number| arenas[number / each].zone(granules, number))?;

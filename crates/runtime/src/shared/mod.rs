@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(crate) use checkpoint_request::CheckpointRequest;
 pub(crate) use futex::{Futex, Sleep};
-pub(crate) use granules::{AddressSpace, COLLAPSE, GRANULE, shared_slice};
+pub(crate) use granules::{AddressSpace, COLLAPSE, GRANULE, Pages, shared_slice};
 pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
 use warpsim_engine::current_event::CurrentEvent;

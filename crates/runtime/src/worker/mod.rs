@@ -24,7 +24,7 @@ use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::metrics::timeline::{Steps, Timeline};
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::pool::{fork, seat};
-use crate::shared::{AddressSpace, Futex, Region, SharedHeap, Sleep};
+use crate::shared::{AddressSpace, Futex, GRANULE, Pages, Region, SharedHeap, Sleep};
 use crate::sockets::{Sockets, WorkerTransport};
 use crate::worker::waiting::Waiter;
 use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
@@ -77,7 +77,14 @@ impl Template {
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
         let region: &Region = Box::leak(Box::new(Region::open(&config.region, seats)?));
         let is_roomy = config.options.memory >= ROOMY;
-        let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
+        // With what they point to and their events, LPs take several times their own size.
+        let lp_bytes = plan.lps().iter().map(|lps| lps.len()).sum::<usize>() * size_of::<M::Lp>();
+        let pages = match is_roomy {
+            false => Pages::Small,
+            true if lp_bytes >= seats * GRANULE / 2 => Pages::Huge,
+            true => Pages::HugeOnceFull,
+        };
+        let heap = SharedHeap::create(seats + 1, AddressSpace::All, pages)?;
         let pool: &Pool<M> =
             heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
         drop(layout);

@@ -1,6 +1,6 @@
 //! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
 
-use warpsim_model::kernel::{self, Arrival, Narrow, by_vectors};
+use warpsim_model::kernel::{self, Arrival, Narrow, only_with_avx512, with_avx2};
 use warpsim_model::{Event, Header, Hops, Impossible, LpId, Model, Wires};
 
 use super::run::Run;
@@ -77,27 +77,33 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
 /// Finds the ways of all the packets, as they lie.
 #[inline(never)]
 fn chart_all(arrivals: &[Arrival], way: impl Fn(LpId, u16, &Header) -> u64 + Copy, ways: &mut Vec<u64>) {
-    const AT_A_TIME: usize = 256;
     ways.clear();
     hook("the `chart` of a hop", || {
-        by_vectors(
+        if only_with_avx512(
             #[inline(always)]
-            move |_| {
-                // The compiler can tell that these are not among what the model reads, and so dares to use vectors.
-                let mut some = [0; AT_A_TIME];
-                for arrivals in arrivals.chunks(AT_A_TIME) {
-                    for (arrival, found) in arrivals.iter().zip(&mut some) {
-                        *found = way(
-                            arrival.address().to(),
-                            arrival.address().port(),
-                            &arrival.header_by_wide_words(),
-                        );
-                    }
-                    ways.extend_from_slice(&some[..arrivals.len()]);
-                }
-            },
+            || chart_some(arrivals, way, ways),
         )
+        .is_none()
+        {
+            with_avx2(
+                #[inline(always)]
+                || chart_some(arrivals, way, ways),
+            );
+        }
     });
+}
+
+#[inline(always)]
+fn chart_some(arrivals: &[Arrival], way: impl Fn(LpId, u16, &Header) -> u64, ways: &mut Vec<u64>) {
+    const AT_A_TIME: usize = 256;
+    // The compiler can tell that these are not among what the model reads, and so dares to use vectors.
+    let mut some = [0; AT_A_TIME];
+    for arrivals in arrivals.chunks(AT_A_TIME) {
+        for (arrival, found) in arrivals.iter().zip(&mut some) {
+            *found = way(arrival.address().to(), arrival.address().port(), &arrival.header_by_wide_words());
+        }
+        ways.extend_from_slice(&some[..arrivals.len()]);
+    }
 }
 
 impl<M: Model> Streak<'_, '_, M> {
@@ -202,9 +208,9 @@ impl<M: Model> Run<'_, M> {
         end: usize,
         hop: &impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) -> Result<(), Impossible> {
-        by_vectors(
+        with_avx2(
             #[inline(always)]
-            move |_| {
+            move || {
                 while self.in_hand < end {
                     let (arrivals, base, lps, effects) =
                         (self.arrivals, self.order.base, &mut *self.lps, &mut *self.call.effects);
