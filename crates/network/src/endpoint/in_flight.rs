@@ -364,3 +364,51 @@ impl InFlight {
         Some(*retries)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::Random;
+
+    use super::*;
+    use crate::ids::EndpointId;
+    use crate::packet::Packet;
+
+    #[test]
+    fn each_answer_settles_its_own_piece_once_and_a_restored_list_goes_on_alike() {
+        let given = toml::from_str("retransmit_after = '300ps'\nmax_retries = 0").unwrap();
+        let transport = Transport::new(&given, false).unwrap();
+        for seed in 0..40 {
+            let (mut random, mut list) = (Random::new(seed, 0), InFlight::default());
+            let (mut awaited, mut sequence) = (Vec::<(Time, Piece)>::new(), 0);
+            let (depth, oddity) = (2 + random.below(70), [0.0, 0.02, 0.3][seed as usize % 3]);
+            for now in (0..2000).map(Time) {
+                let mut restored: InFlight =
+                    postcard::from_bytes(&postcard::to_stdvec(&list).unwrap()).unwrap();
+                if random.below(depth) >= awaited.len() as u64 / 2 {
+                    sequence += 1 + u32::from(random.chance(oddity));
+                    let payload = if random.chance(oddity) { 7 } else { 4096 };
+                    let piece = Piece { destination: EndpointId(random.below(9) as u32), sequence, payload };
+                    [&mut list, &mut restored].into_iter().for_each(|it| it.push(now, piece));
+                    assert_eq!(postcard::to_stdvec(&list).unwrap(), postcard::to_stdvec(&restored).unwrap());
+                    awaited.push((now, piece));
+                } else {
+                    let reach = if random.chance(0.1) { awaited.len() } else { awaited.len().min(3) };
+                    let (sent, piece) = awaited.remove(random.below(reach as u64) as usize);
+                    let ack = Packet::new(piece.destination, EndpointId(99), sent, piece.sequence, 0);
+                    let settled = list.acknowledge(&ack, now, &transport).unwrap();
+                    assert_eq!(format!("{settled:?}"), format!("{:?}", Some(piece)));
+                    assert!(restored.acknowledge(&ack, now, &transport).is_ok());
+                    assert!(restored.acknowledge(&ack, now, &transport).is_err());
+                }
+                if random.chance(0.01) {
+                    let mut overdue = Vec::new();
+                    list.expire(now, &transport, |piece, _| overdue.push(piece.sequence));
+                    let expected = awaited.extract_if(.., |(sent, _)| *sent + transport.rto(0) <= now);
+                    assert_eq!(overdue, Vec::from_iter(expected.map(|(_, piece)| piece.sequence)));
+                }
+                assert!(list.unsettled().map(|it| it.sequence).eq(awaited.iter().map(|it| it.1.sequence)));
+                assert!(list.recent.len() < 400);
+            }
+        }
+    }
+}

@@ -53,6 +53,14 @@ impl Event for Message {
         if let Self::Alarm(rings) = *self { Some(rings.into()) } else { None }
     }
 
+    fn likeness(&self) -> u8 {
+        match *self {
+            Self::Packet { hops, .. } => hops,
+            Self::Alarm(rings) => rings,
+            _ => 0,
+        }
+    }
+
     fn from_alarm(rings: u32) -> Option<Self> {
         Some(Self::Alarm(rings as u8))
     }
