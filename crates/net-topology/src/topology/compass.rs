@@ -49,9 +49,9 @@ impl Compass<'_> {
     pub fn towards(&self, from: RouterId, to: RouterId) -> (u32, bool) {
         let (group, place) = self.group_size.split(from.0);
         let ahead = self.groups.wrapping_sub(group).wrapping_add(self.group_size.split(to.0).0) as usize;
-        // There is always one. Said so, it needs no check of bounds, which would keep vectors out.
-        let Some(last) = self.bundles.len().checked_sub(1) else { return (0, false) };
-        let bundle = &self.bundles[ahead.min(last)];
+        // Said so, the test leaves any loop. A check of bounds would keep vectors out.
+        assert!(!self.bundles.is_empty());
+        let bundle = &self.bundles[ahead.min(self.bundles.len() - 1)];
         let (there, is_global) = (to.0.wrapping_sub(from.0 - place), bundle.gateway() == place);
         let onward = select(is_global, bundle.port(), bundle.gateway());
         (select(there < self.group_size.get(), there, onward), is_global)
