@@ -15,15 +15,14 @@ although the machine was overloaded. That machine has AVX-512. *On 32 cores:* wh
 | change | the main job's time | how it was measured |
 | --- | --- | --- |
 | Huge pages from an arena's first granule | 0.915, 0.90 | on 32 cores: 7.18 to 6.57 s, and 6.20 to 5.58 |
-| Charting a dragonfly's packets by vectors | 0.948 | by turns, against the same code routing one by one. Against the older routing, profiles give about 0.98 |
+| Charting a dragonfly's packets by vectors | about 0.99 | from profiles, against the older routing, which did less. By turns, against the same code routing one by one, it is 0.948. It takes 15 instructions a packet with AVX-512, 40 with AVX2, and 100 with neither |
 | A way in one word, and a hop in 235 instructions for 265 | about 0.98 | from profiles |
 | The digest by vectors, with the same value | 0.986 | by turns |
 | Settling an acknowledgement in a bit | about 0.98 | from profiles: its handler fell from 2.9% to 1.2%, and three prefetches went |
 | Leaders | 0.984, 0.983; on 32 cores 0.990, 0.987 | by turns. On the HyperX and the torus it is 0.99 to 1.00 |
 | [Leaving out greetings](greetings.md) | about 0.98 | from the run's timeline |
-LOOK
 
-**Huge pages were the largest, and nobody had asked for them.** A worker's first 16 granules were faulted in on small pages, and each was then copied to a huge one. That keeps a small run's memory smooth. But 32 workers did it for 1 GB at once, behind the kernel's locks.
+**Huge pages gained most.** A worker's first 16 granules were faulted in on small pages, and each was then copied to a huge one. That keeps a small run's memory smooth. But 32 workers did it for 1 GB at once, behind the kernel's locks.
 It was the start's 4 core-seconds, and it left half of the cores idle for the first 0.6 s, since each round waited for whoever was growing. Now a host whose workers have a megabyte of LPs each takes huge pages at once, and its start takes 0.7 core-seconds.
 
 **A chart** finds the ways of all a quantum's packets as they lie, unsorted. It is the model's own plain function, which the compiler turns into vectors. Three things kept it from doing so, and none gave a warning: a check of bounds,
@@ -47,6 +46,7 @@ Our first version had that very flaw in another way: it shortened the list when 
 | Not warming up the routers' ports | 1.00 to 1.01 |
 | Prefetching the ports of credits in warm blocks too | 0.999, and 0.98 to 1.00 on 32 cores |
 | Forbidding the compiler to turn conditional moves into branches | 1.005, 1.008, with two builds on one core. One such branch, in a slot's wait, is now marked by hand. |
+| Reading a congested router's queues in a loop of their own, between routing and the hop (`69ef46d6`) | On the HyperX, queueing fell from 8.8% of the time to 1.7%, and the new loop took 8.6%. |
 | The digest by AVX2 | Not timed: it compiles to more instructions than the plain loop. |
 | Taking 40 MiB of huge pages at the start, and then 4 at a time | The same time, and a tenth less memory for this job. It would waste memory in others. |
 
@@ -54,7 +54,7 @@ Our first version had that very flaw in another way: it shortened the list when 
 A longer visit would have to take a whole group, which is what a block's turn already does.
 
 **Wrong guesses.** We counted 100 instructions for a loop that only books, and the compiler made 165. We took the endpoints' loop to be slow for its wrong branches, but with those gone it waits just as long, on the prefetches themselves.
-And we tuned for an hour on a machine with AVX-512 before we saw that the one for benchmarks had none.
+And we tuned on a machine with AVX-512, when the one for benchmarks had none: there the chart ran one packet at a time, and lost to the older routing until the compiler could use AVX2 for it.
 
 ## What stands in the way
 

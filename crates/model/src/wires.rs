@@ -137,7 +137,6 @@ pub trait Hops<M: Model>: Sized {
             None::<(fn(LpId, u16, &Header) -> u64, fn(&M::Lp, u16, u64))>,
             #[inline(always)]
             |lp, port, header| route(lp, port, header).into(),
-            |_, _, _, _| {},
             #[inline(always)]
             |lp, port, header, way, wires| hop(lp, port, header, way as u32, wires),
         );
@@ -146,14 +145,10 @@ pub trait Hops<M: Model>: Sized {
     /// The same with a wider number, and with a `chart` if the way follows from the switch's id alone. Its first function
     /// gives what `route` would, or else zero. It should take no branch, since the engine runs it by vectors for all of a
     /// quantum's packets, whatever their LPs. Its second prefetches the ports of such a way.
-    ///
-    /// Where switches are congested and not in the cache, `look` sees each packet between `route` and `hop`. It may read
-    /// what `route` has fetched, and prefetches the queues.
     fn each_charted(
         self,
         chart: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
         route: impl Fn(&M::Lp, u16, &Header) -> u64,
-        look: impl Fn(&M::Lp, u16, &Header, u64),
         hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     );
 }
@@ -173,7 +168,6 @@ impl<M: Model> Hops<M> for Alone<'_, M> {
         self,
         _: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
         route: impl Fn(&M::Lp, u16, &Header) -> u64,
-        _: impl Fn(&M::Lp, u16, &Header, u64),
         hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         self.each(

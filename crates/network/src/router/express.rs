@@ -7,7 +7,7 @@ use warpsim_model::{Credit, Hops, PORTS, Time, prefetch_one};
 use super::way::{Chart, Way};
 use super::{Exit, Ports, Queues, Router};
 use crate::credits::device::Device;
-use crate::ids::{Channel, PortId};
+use crate::ids::PortId;
 use crate::link_layer::port::{Port, Slot};
 use crate::packet::Header;
 use crate::routing::LoadCache;
@@ -43,17 +43,6 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
                 None => router.only_way(PortId(input), header, network),
             };
             router.fetch_exit(way).0
-        },
-        #[inline(always)]
-        |device, input, _, way| {
-            let (way, input) = (Way(way), PortId(input));
-            if let Device::Router(router) = device
-                && router.ports.all.get(way.hop().output.index()).is_some_and(|port| port.waiting > 0)
-                && let Queues::Voq(queues) = &router.queues
-            {
-                router.ports.prefetch_for_waiting((input, Channel(way.credit().channel())), way.hop().output);
-                queues.prefetch_end(way.hop());
-            }
         },
         #[inline(always)]
         move |device, input, words, way, wires| {

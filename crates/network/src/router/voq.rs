@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_at, prefetch_one, touch};
+use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
 use super::ports::Ports;
@@ -124,17 +124,6 @@ impl OutputQueues {
         }
         for place in [0, 1] {
             queue.get(place.min(queue.len() - 1)).map_or((), prefetch_one)
-        }
-    }
-
-    /// Prefetches where a packet would join its queue.
-    #[inline(always)]
-    pub fn prefetch_end(&self, hop: Hop) {
-        if let Some(last) = self.queue(hop.output, hop.channel).and_then(VecDeque::back) {
-            let end = std::ptr::from_ref(last).wrapping_add(1);
-            [0, size_of::<Buffered>() - 1]
-                .into_iter()
-                .for_each(|offset| prefetch_at(end.wrapping_byte_add(offset)));
         }
     }
 

@@ -43,7 +43,6 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         self,
         chart: Option<(impl Fn(LpId, u16, &Header) -> u64 + Copy, impl Fn(&M::Lp, u16, u64))>,
         route: impl Fn(&M::Lp, u16, &Header) -> u64,
-        look: impl Fn(&M::Lp, u16, &Header, u64),
         hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         let (end, Self { run, verdict, .. }) = (self.begin(), self);
@@ -54,14 +53,9 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         }
         *verdict = Some(loop {
             if run.routed <= run.in_hand + AHEAD && run.routed < run.tickets.len() {
-                let first = run.routed;
                 match &chart {
                     Some((_, fetch)) => run.route_batch::<true>(fetch, &route),
                     None => run.route_batch::<false>(&|_, _, _| {}, &route),
-                }
-                // Most envelopes at switches are credits that something waits for.
-                if run.is_cold && !run.events.is_empty() {
-                    run.look_at_batch(first, &look);
                 }
             }
             let ready = if run.routed < run.tickets.len() { end.min(run.routed - AHEAD) } else { end };
@@ -175,27 +169,6 @@ impl<M: Model> Run<'_, M> {
                         way = route(switch, port, &arrival.header);
                     }
                     *routed = Routed { way, place, lp };
-                }
-            },
-        );
-    }
-
-    /// Shows the model the packets that are routed, from the `first` on. Their misses overlap here, as in their hops they can't.
-    #[inline(never)]
-    fn look_at_batch(&self, first: usize, look: &impl Fn(&M::Lp, u16, &Header, u64)) {
-        hook(
-            "the `look` of a hop",
-            #[inline(always)]
-            || {
-                for &Routed { way, place, lp } in &self.ways.routed[first..self.routed] {
-                    if let Some(arrival) = self.arrivals.get(place as usize) {
-                        look(
-                            &self.lps[lp as usize].process.state,
-                            arrival.address().port(),
-                            &arrival.header,
-                            way,
-                        );
-                    }
                 }
             },
         );
