@@ -3,8 +3,6 @@
 **The problem.** The main job took about 7 s on 32 cores, which is [three times the limit](where-time-goes.md). The requirement was 1.12 times as fast, and the aim 1.6.
 Endpoints were the largest gap to the bare program: 45 core-seconds for its 12. Hops took 41 for 28.
 
-RESULT
-
 ## Method
 
 *By turns:* one worker ran the whole main job from 8 to 19 µs, and each turn of a block took one of several variants at random. Preempted turns were left out. Such ratios repeated within about half a per cent,
@@ -57,10 +55,6 @@ A longer visit would have to take a whole group, which is what a block's turn al
 And we tuned on a machine with AVX-512, when the one for benchmarks had none: there the chart ran one packet at a time, and lost to the older routing until the compiler could use AVX2 for it.
 
 ## What stands in the way
-
-| share of the time on 32 cores | before | after |
-| --- | --- | --- |
-PROFILE
 
 No loop has over a sixth. Within the routers' loops, time follows instructions closely: each instruction of a hop is 0.07% of the run. The endpoints' time is in misses. A turn touches about 5,000 of their lines on 200 small pages of the machine under the virtual one,
 where the bare program has three lines for an endpoint and we have nine. So the next steps are these, of which none is built:
