@@ -3,7 +3,7 @@
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::{Portable, prefetch_at};
 
 /// The slots that it begins with, and that it may always keep.
 const FIRST_SLOTS: usize = 2;
@@ -14,7 +14,7 @@ const SMALL: usize = 16;
 #[derive(Portable)]
 pub struct FlatMap<V> {
     /// None, or a power of two, of which a quarter or more are empty.
-    slots: Box<[Option<(u64, V)>]>,
+    slots: Box<[Option<(u32, V)>]>,
     len: usize,
 }
 
@@ -33,9 +33,8 @@ impl<V> FlatMap<V> {
 
     /// Where the search for a key begins. The golden ratio keeps evenly spaced keys apart.
     #[inline(always)]
-    fn home(&self, key: u64) -> usize {
-        ((u128::from(key.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * self.slots.len() as u128) >> u64::BITS)
-            as usize
+    fn home(&self, key: u32) -> usize {
+        ((u64::from(key.wrapping_mul(0x9e37_79b9)) * self.slots.len() as u64) >> u32::BITS) as usize
     }
 
     #[inline(always)]
@@ -45,7 +44,7 @@ impl<V> FlatMap<V> {
 
     /// The slot that has a key, or else the one that it would get.
     #[inline(always)]
-    fn search(&self, key: u64) -> Result<usize, usize> {
+    fn search(&self, key: u32) -> Result<usize, usize> {
         let mut place = self.home(key);
         while let Some(Some((own, _))) = self.slots.get(place) {
             if *own == key {
@@ -57,18 +56,18 @@ impl<V> FlatMap<V> {
     }
 
     #[inline(always)]
-    pub fn get(&self, key: u64) -> Option<&V> {
+    pub fn get(&self, key: u32) -> Option<&V> {
         self.slots[self.search(key).ok()?].as_ref().map(|(_, value)| value)
     }
 
     #[inline(always)]
-    pub fn get_mut(&mut self, key: u64) -> Option<&mut V> {
+    pub fn get_mut(&mut self, key: u32) -> Option<&mut V> {
         self.slots[self.search(key).ok()?].as_mut().map(|(_, value)| value)
     }
 
     /// The value at `key`, which is made first if there is none.
     #[inline]
-    pub fn entry(&mut self, key: u64, make: impl FnOnce() -> V) -> &mut V {
+    pub fn entry(&mut self, key: u32, make: impl FnOnce() -> V) -> &mut V {
         let mut found = self.search(key);
         self.len += usize::from(found.is_err());
         if 4 * self.len > 3 * self.slots.len() {
@@ -80,7 +79,7 @@ impl<V> FlatMap<V> {
     }
 
     #[inline]
-    pub fn remove(&mut self, key: u64) {
+    pub fn remove(&mut self, key: u32) {
         let Ok(mut gap) = self.search(key) else { return };
         (self.slots[gap], self.len) = (None, self.len - 1);
         let mut place = self.wrap(gap + 1);
@@ -105,15 +104,14 @@ impl<V> FlatMap<V> {
         }
     }
 
-    /// Prefetches the slot that a key probably has or would get, and the next.
+    /// Prefetches the slot that a key probably has or would get.
     #[inline(always)]
-    pub fn prefetch(&self, key: u64) {
-        let first = self.home(key).min(self.slots.len().saturating_sub(2));
-        self.slots[first..].first_chunk::<2>().inspect(|&slots| prefetch_one(slots));
+    pub fn prefetch(&self, key: u32) {
+        self.slots.get(self.home(key)).inspect(|&slot| prefetch_at(slot));
     }
 
     /// In the order of their keys.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, &V)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u32, &V)> {
         let mut entries = Vec::from_iter(self.slots.iter().flatten().map(|(key, value)| (*key, value)));
         entries.sort_unstable_by_key(|&(key, _)| key);
         entries.into_iter()
@@ -151,7 +149,7 @@ mod tests {
     #[test]
     fn a_flat_map_holds_and_saves_what_a_tree_does_as_it_grows_and_shrinks() {
         let (mut random, mut flat, mut tree) = (Random::new(1, 0), FlatMap::default(), BTreeMap::new());
-        let keys = Vec::from_iter((0..300).map(|_| random.bits()));
+        let keys = Vec::from_iter((0..300).map(|_| random.bits() as u32));
         for step in 0..20_000 {
             let key = keys[random.below(300) as usize];
             if random.chance(if step / 2500 % 2 == 0 { 0.7 } else { 0.01 }) {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-pub use super::signal::{Handle, Loss, Signal};
+pub use super::signal::{Loss, Signal};
 use super::transport_header::TransportHeader;
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};

@@ -76,6 +76,7 @@ pub struct NicDesign {
 }
 
 /// What a connection takes from its path.
+#[derive(Clone, Copy, Portable)]
 pub struct Terms {
     /// That of its longest way, which its timeout allows for.
     pub slowest_round_trip: Time,

@@ -1,18 +1,20 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Model, Portable, Time, ensure, prefetch_one};
+use warpsim_model::{Impossible, Model, Portable, Time, ensure};
 
 use super::counter::{Counter, OneByOne};
-use super::design::NicDesign;
 use super::incoming::{Incoming, Reception};
 use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::{ConnectionId, Pacer};
 use super::receiver::{Closed, Receiver};
 use super::sender::Sender;
+use super::table::{Handle, Listed};
+use super::terms_cache::TermsCache;
+use super::timers::Timer;
 use crate::Network;
 use crate::endpoint::{HostState, out_of_band};
-use crate::ethernet::frame::{Flag, Frame, Handle, Kind, Signal};
+use crate::ethernet::frame::{Flag, Frame, Kind, Signal};
 use crate::event::{Announcement, Event};
 use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
@@ -21,7 +23,7 @@ use crate::report::{Delivery, Message, Observation};
 #[serde(bound = "")]
 pub struct Endpoint<L: LinkLayer = Ethernet> {
     pub sender: Sender<L>,
-    receiver: Receiver,
+    pub(super) receiver: Receiver,
     /// Once a flow has asked for a grant: one for all its links if flows spray, and otherwise one for each.
     pacers: Vec<Pacer>,
     pub host: HostState,
@@ -37,10 +39,6 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         match event {
             Event::Arrival(frame) => self.on_frame(frame, &mut OneByOne, network, cx),
-            Event::Wake(_) => {
-                self.sender.on_wake(&mut OneByOne, network, cx);
-                Ok(())
-            }
             Event::Signal(signal) => self.on_signal(signal, network, cx),
             _ => self.on_other_event(event, network, cx),
         }
@@ -110,7 +108,7 @@ impl<L: LinkLayer> Endpoint<L> {
         let sender = &mut self.sender;
         match *event {
             Event::Manifest(Announcement { source, manifest }) => {
-                self.receiver.expect([source, sender.id], manifest, network);
+                self.receiver.expect(source, manifest, network);
             }
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
             Event::Fault(_) => {}
@@ -130,24 +128,35 @@ impl<L: LinkLayer> Endpoint<L> {
         match *signal {
             Signal::Pause { port, class } => sender.on_pause(port, class, cx)?,
             Signal::Resume { port, class } => sender.on_resume(port, class, network, cx)?,
-            Signal::Timeout(connection) => sender.on_timeout(connection, network, cx)?,
-            Signal::Pace(connection) => sender.on_pace(connection, network, cx),
             Signal::Lost { destination, sequence, cause } => {
                 sender.on_loss(destination, sequence, cause, cx);
             }
-            Signal::NextGrant { pacer } => {
-                self.pacers[usize::from(pacer)].has_timer = false;
-                self.grant(pacer, network, cx);
-            }
-            Signal::AckDue(connection) => self.on_ack_due(connection, network, cx),
             Signal::Close { source, first, is_acknowledged } => {
                 let closed = self.receiver.close(source, first, is_acknowledged)?;
                 self.on_close(source, closed, network, cx);
             }
-            Signal::EndOfGrants { source, first } => self.end_grants((source, first), cx.now(), network),
             Signal::Telemetry(record) => sender.on_telemetry(record, network),
             Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
+        Ok(())
+    }
+
+    /// Takes the timer that is due now, if any is.
+    #[inline(never)]
+    pub(super) fn on_alarm(&mut self, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
+        let Sender { timers, connections, .. } = &mut self.sender;
+        match timers.take(cx.now(), |handle| connections.peek(handle).is_none()) {
+            Some(Timer::Timeout(connection)) => self.sender.on_timeout(connection, network, cx)?,
+            Some(Timer::Pace(connection)) => self.sender.on_pace(connection, network, cx),
+            Some(Timer::NextGrant(pacer)) => {
+                self.pacers[usize::from(pacer)].has_timer = false;
+                self.grant(pacer, network, cx);
+            }
+            Some(Timer::AckDue(connection)) => self.on_ack_due(connection, network, cx),
+            Some(Timer::EndOfGrants(connection)) => self.end_grants(connection, cx.now(), network),
+            None => {}
+        }
+        self.prefetch_for_alarm();
         Ok(())
     }
 
@@ -194,13 +203,13 @@ impl<L: LinkLayer> Endpoint<L> {
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
-        let Some((span, connection)) = self.receiver.look_up(frame) else {
+        let found = self.receiver.connections.find(frame.source(), frame.sequence);
+        let Some((packet, handle, connection)) = found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it))) else {
             if kind == Kind::Data {
                 cx.observe(Observation::Duplicate);
             }
             return Ok(());
         };
-        let packet = span.packet_number(frame.sequence);
         let (reception, answer) = connection.receive((frame, kind), packet, now, network);
         if packet > connection.received.cumulative
             && matches!(reception, Reception::New | Reception::OutOfOrder)
@@ -217,7 +226,7 @@ impl<L: LinkLayer> Endpoint<L> {
                     hops: frame.hops(),
                     link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
-                    measured: span.is_measured,
+                    measured: connection.is_measured,
                 };
                 counter.count_delivered(delivery, network, cx);
             }
@@ -226,12 +235,10 @@ impl<L: LinkLayer> Endpoint<L> {
             Reception::Header => {}
         }
         if !connection.has_timer && answer != Some(Kind::Ack) {
-            set_ack_timer::<L>(span.connection, connection, design, cx);
+            set_ack_timer((handle, connection), &mut self.receiver.terms, &mut self.sender, now, network);
         }
-        let completes_part = reception == Reception::New
-            && connection.received.contains_all(span.start..span.start + span.packets);
+        let completes_part = reception == Reception::New && connection.has_whole_part();
         if completes_part || design.needs.grants.is_some() {
-            let handle = span.connection;
             return self.finish_reception((handle, frame, packet), answer, completes_part, network, cx);
         }
         if let Some(kind) = answer {
@@ -251,13 +258,15 @@ impl<L: LinkLayer> Endpoint<L> {
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let design = network.nic();
-        let message = completes_part.then(|| self.receiver.complete(frame, cx.now())).flatten();
+        let message = completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
-        connection.follow_waypoints(frame, network);
+        connection.follow_waypoints(frame);
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
         let (place, pacers) =
             if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
-        if let Some(grants) = &design.profile(connection.profile).grants
+        if design.needs.grants.is_some()
+            && let (profile, _) = connection.terms(self.sender.id, &mut self.receiver.terms, network)
+            && let Some(grants) = &design.profile(profile).grants
             && (message.is_some() || !connection.is_complete())
         {
             self.pacers.resize_with(pacers, Pacer::default);
@@ -270,7 +279,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 answer = pacer.repeat_grants(connection.id, frame);
             }
             // A lasting connection may yet be given another message.
-            if message.is_some() && connection.lane.is_none() {
+            if message.is_some() && connection.lane().is_none() {
                 pacer.end(connection.id, grants);
             }
         }
@@ -282,14 +291,14 @@ impl<L: LinkLayer> Endpoint<L> {
     }
 
     fn on_ack_due(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
-        let design = network.nic();
-        let Some(connection) = self.receiver.connections.get(handle) else { return };
-        if connection.next_ack_check(cx.now(), design) == Some(cx.now())
-            && let Some((ack, plane)) = connection.release_ack(self.sender.id, design)
+        let (Receiver { connections, terms, .. }, me, now) = (&mut self.receiver, self.sender.id, cx.now());
+        let Some(connection) = connections.get(handle) else { return };
+        if connection.next_ack_check((me, now), terms, network) == Some(now)
+            && let Some((ack, plane)) = connection.release_ack(me, network.nic())
         {
             self.sender.send_control(&ack, plane, network, cx);
         }
-        set_ack_timer::<L>(handle, connection, design, cx);
+        set_ack_timer((handle, connection), terms, &mut self.sender, now, network);
     }
 
     /// Gives a grant if it is time for one, and arranges to be called when it is time for the next.
@@ -300,7 +309,7 @@ impl<L: LinkLayer> Endpoint<L> {
         while !pacer.has_timer && !pacer.is_empty() {
             if pacer.free_at > cx.now() {
                 pacer.has_timer = true;
-                cx.schedule(pacer.free_at - cx.now(), L::event(Signal::NextGrant { pacer: place }));
+                self.sender.timers.set(pacer.free_at, Timer::NextGrant(place));
             } else if let Some((grant, plane)) = pacer.grant(self.sender.id, cx.now(), grants) {
                 self.sender.send_control(&grant, plane, network, cx);
             }
@@ -311,7 +320,8 @@ impl<L: LinkLayer> Endpoint<L> {
         let me = self.sender.id;
         if let Some((manifest, delivered, is_acknowledged)) = closed.message {
             let message = Message::new(source, me, manifest, delivered);
-            let acknowledged = match is_acknowledged {
+            // Only the table of messages has a use for that.
+            let acknowledged = match is_acknowledged && network.recording.messages {
                 true => cx.now() - out_of_band::delay_ahead([source, me], network),
                 false => Time::MAX,
             };
@@ -320,11 +330,11 @@ impl<L: LinkLayer> Endpoint<L> {
                 _ => Observation::Closed { message, acknowledged },
             });
         }
-        let Some((_, first)) = closed.connection.filter(|_| !self.pacers.is_empty()) else { return };
+        let Some(connection) = closed.connection.filter(|_| !self.pacers.is_empty()) else { return };
         // How soon the notice has come depends on the network's shortest link, which no packet may take.
         let [on_own_path, taken] =
             [out_of_band::idle_delay, out_of_band::delay_ahead].map(|delay| delay([source, me], network));
-        cx.schedule(on_own_path.saturating_sub(taken), L::event(Signal::EndOfGrants { source, first }));
+        self.sender.timers.set(cx.now() + on_own_path.saturating_sub(taken), Timer::EndOfGrants(connection));
     }
 
     fn end_grants(&mut self, connection: ConnectionId, now: Time, network: &Network) {
@@ -340,66 +350,6 @@ impl<L: LinkLayer> Endpoint<L> {
     /// The messages that their senders have not closed.
     pub fn open_messages(&self) -> impl Iterator<Item = Message> {
         self.receiver.open_messages(self.sender.id)
-    }
-
-    /// Prefetches what an event will probably use.
-    #[inline]
-    pub fn anticipate(&self, event: &Event<Frame>) {
-        let Self { sender, receiver, .. } = self;
-        sender.ports.first().inspect(|&port| prefetch_one(port));
-        match event {
-            Event::Arrival(frame) if !frame.is_answer() => match receiver.parts.has_many_short_parts() {
-                true => receiver.parts.prefetch(frame.source()),
-                false => receiver.prefetch(Some(frame)),
-            },
-            Event::Arrival(answer) if sender.parts.has_many_short_parts() => {
-                sender.parts.prefetch(answer.source());
-                sender.connections.prefetch_lane(answer.source());
-            }
-            Event::Arrival(answer) => sender.prefetch_answered(Some(answer)),
-            &(Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Close { source, .. })) => {
-                receiver.parts.prefetch(source);
-                receiver.connections.prefetch_lane(source);
-                receiver.connections.prefetch_vacancy();
-            }
-            Event::Signal(Signal::Timeout(handle)) => sender.connections.prefetch_serial(*handle),
-            _ => sender.prefetch_next(),
-        }
-    }
-
-    /// Prefetches its ports and its latest connections, and says whether it has no others.
-    #[inline(always)]
-    pub fn prefetch_connections(&self) -> bool {
-        match &self.sender.ports[..] {
-            [port] => prefetch_one(port),
-            ports => ports.iter().for_each(prefetch_one),
-        }
-        self.sender.prefetch_answered(None);
-        self.receiver.prefetch(None);
-        self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1
-    }
-
-    /// Prefetches the connections of short parts, whose `frames` have been [anticipated](Self::anticipate).
-    #[inline(always)]
-    pub fn prefetch_short_parts(&self, frames: impl Iterator<Item = Frame>) {
-        let Self { sender, receiver, .. } = self;
-        for frame in frames {
-            _ = match frame.is_answer() {
-                true => sender
-                    .parts
-                    .sole_connection(frame.source())
-                    .inspect(|&it| sender.connections.prefetch(it)),
-                false => receiver
-                    .parts
-                    .sole_connection(frame.source())
-                    .inspect(|&it| receiver.connections.prefetch(it)),
-            };
-        }
-    }
-
-    #[inline(always)]
-    pub fn has_many_short_parts(&self) -> bool {
-        self.sender.parts.has_many_short_parts() || self.receiver.parts.has_many_short_parts()
     }
 }
 
@@ -419,14 +369,15 @@ fn send_answer<L: LinkLayer>(
 /// For a connection that has no timer: sets one if it holds an acknowledgement.
 #[inline(never)]
 fn set_ack_timer<L: LinkLayer>(
-    handle: Handle,
-    connection: &mut Incoming,
-    design: &NicDesign,
-    cx: &mut Context<L>,
+    (handle, connection): (Handle, &mut Incoming),
+    known: &mut TermsCache,
+    sender: &mut Sender<L>,
+    now: Time,
+    network: &Network,
 ) {
-    let check = connection.next_ack_check(cx.now(), design);
+    let check = connection.next_ack_check((sender.id, now), known, network);
     connection.has_timer = check.is_some();
     if let Some(time) = check {
-        cx.schedule(time - cx.now(), L::event(Signal::AckDue(handle)));
+        sender.timers.set(time, Timer::AckDue(handle));
     }
 }

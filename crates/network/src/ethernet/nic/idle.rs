@@ -35,7 +35,11 @@ impl<S> IdleConnections<S> {
         }
     }
 
+    #[inline(always)]
     pub fn take(&mut self, key: (EndpointId, Lane), now: Time) -> Option<S> {
+        if self.0.is_empty() {
+            return None;
+        }
         let (since, state) = self.0.remove(key)?;
         (now - since <= LONGEST_IDLE).then_some(state)
     }

@@ -6,11 +6,15 @@ use warpsim_model::{Portable, Time};
 use super::design::{NicDesign, ProfileId};
 use super::pacer::ConnectionId;
 use super::packet_set::PacketSet;
-use super::part::{Lane, Part};
+use super::part::Lane;
+use super::part_queue::{PartQueue, Queued, Span};
+use super::table::Listed;
+use super::terms_cache::TermsCache;
 use crate::Network;
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::ethernet::path::Way;
+use crate::event::Manifest;
 use crate::ids::{EndpointId, PortId};
 use crate::packet::Leg;
 
@@ -18,27 +22,40 @@ use crate::packet::Leg;
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Incoming {
-    pub received: PacketSet,
-    /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
-    bytes: u32,
-    unacknowledged: u32,
-    /// It means nothing while all that has come is acknowledged.
-    held: HeldAck,
-    /// Whether a timer is set for that.
+    /// A copy of the part that was last [looked up](Self::look_up), which it still has, and whether that is measured.
+    recent: Span,
+    pub is_measured: bool,
+    /// Whether a timer is set for the acknowledgement that it holds.
     pub has_timer: bool,
     has_begun: bool,
-    has_waypoints: bool,
     /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
     /// go-back-N: whether the sender has been told of the gap.
     has_noted_gap: bool,
-    pub lane: Option<Lane>,
-    /// For how long an acknowledgement may be held.
-    longest_hold: Time,
+    /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
+    bytes: u32,
+    unacknowledged: u32,
+    pub received: PacketSet,
+    /// It means nothing while all that has come is acknowledged.
+    held: HeldAck,
     pub id: ConnectionId,
-    pub profile: ProfileId,
-    /// The parts that its sender has not closed, and the packets of all that it has announced.
-    pub open_parts: u32,
-    packets: u32,
+    lane: Option<Lane>,
+    has_waypoints: bool,
+    /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
+    terms: Option<(ProfileId, Time)>,
+    /// Those that its sender has not closed.
+    pub parts: PartQueue<Expected>,
+}
+
+/// What a receiver notes of a part.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[repr(C, packed(4))]
+pub struct Expected {
+    /// When the last of it came, or [`Time::MAX`].
+    pub delivered: Time,
+    pub manifest: Manifest,
+    /// Whether its message was created in the measuring window, and whether that has other parts.
+    pub is_measured: bool,
+    pub is_spread: bool,
 }
 
 /// An acknowledgement that waits for more packets to cover.
@@ -65,49 +82,99 @@ pub enum Reception {
     Header,
 }
 
+impl Listed for Incoming {
+    #[inline(always)]
+    fn peer(&self) -> EndpointId {
+        self.id.0
+    }
+
+    #[inline(always)]
+    fn lane(&self) -> Option<Lane> {
+        self.lane
+    }
+
+    #[inline(always)]
+    fn first(&self) -> u32 {
+        self.id.1
+    }
+
+    fn firsts(&self) -> impl Iterator<Item = u32> {
+        self.parts.iter().map(|part| part.span.first)
+    }
+}
+
 impl Incoming {
     /// For the first `part` that it is to carry.
-    #[inline]
-    pub fn new(ends @ [source, me]: [EndpointId; 2], part: Part, network: &Network) -> Self {
-        // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
-        let terms = network.nic().terms(ends, me, None, Way::default(), network.parts());
+    #[inline(always)]
+    pub fn new(source: EndpointId, lane: Option<Lane>, part: Queued<Expected>) -> Self {
         Self {
-            id: (source, part.first),
-            lane: part.lane,
-            profile: terms.profile,
-            open_parts: 0,
-            packets: 0,
+            recent: part.span,
+            is_measured: part.notes.is_measured,
+            id: (source, part.span.first),
+            lane,
             received: PacketSet::default(),
             bytes: 0,
             unacknowledged: 0,
             has_begun: false,
             has_waypoints: false,
             held: HeldAck::default(),
-            // The other half of what the timeout leaves is for queues.
-            longest_hold: Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2),
+            terms: None,
             has_timer: false,
             has_noted_gap: false,
+            parts: PartQueue::new(part),
         }
     }
 
-    /// Takes the profile that its sender will, at the first `frame` that has come by way of a waypoint.
+    /// The number of the packet with a `sequence` number, unless its sender has closed it, and so wants no answer.
+    #[inline(always)]
+    pub fn look_up(&mut self, sequence: u32) -> Option<u32> {
+        self.recent.number_of(sequence).or_else(|| {
+            std::hint::cold_path();
+            let part = self.parts.with_sequence(sequence);
+            (self.recent, self.is_measured) = (part.span, part.notes.is_measured);
+            self.recent.number_of(sequence)
+        })
+    }
+
+    /// Whether all of the part that was last looked up has come.
+    #[inline(always)]
+    pub fn has_whole_part(&self) -> bool {
+        self.received.contains_all(self.recent.start..self.recent.end())
+    }
+
+    /// Forgets its oldest part, and says whether it has others.
     #[inline]
-    pub fn follow_waypoints(&mut self, frame: &Frame, network: &Network) {
-        if frame.has_waypoint() && !std::mem::replace(&mut self.has_waypoints, true) {
-            let (me, way) = (frame.destination(), Way { has_waypoints: true, ..Way::default() });
-            self.profile = network.nic().terms([frame.source(), me], me, None, way, network.parts()).profile;
+    pub fn close_oldest(&mut self) -> bool {
+        let has_more = self.parts.pop();
+        if self.recent.first < self.parts.oldest.span.first {
+            (self.recent, self.is_measured) = (self.parts.oldest.span, self.parts.oldest.notes.is_measured);
         }
+        has_more
     }
 
-    /// Adds a part of so many `packets`, and returns the number of its first.
-    pub fn expect(&mut self, packets: u32) -> u32 {
-        (self.open_parts, self.packets) = (self.open_parts + 1, self.packets + packets);
-        self.packets - packets
+    /// Its profile at the endpoint `me`, and for how long an acknowledgement may be held.
+    #[inline(always)]
+    pub fn terms(&mut self, me: EndpointId, known: &mut TermsCache, network: &Network) -> (ProfileId, Time) {
+        *self.terms.get_or_insert_with(|| {
+            // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
+            let way = Way { has_waypoints: self.has_waypoints, ..Way::default() };
+            let terms = known.get(([self.id.0, me], me), None, way, network);
+            // The other half of what the timeout leaves is for queues.
+            (terms.profile, Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2))
+        })
+    }
+
+    /// Takes the profile that its sender will, from the first `frame` that has come by way of a waypoint.
+    #[inline]
+    pub fn follow_waypoints(&mut self, frame: &Frame) {
+        if frame.has_waypoint() && !std::mem::replace(&mut self.has_waypoints, true) {
+            self.terms = None;
+        }
     }
 
     #[inline(always)]
     pub fn is_complete(&self) -> bool {
-        self.received.cumulative == self.packets
+        self.received.cumulative == self.parts.newest().span.end()
     }
 
     /// Takes a `packet` from the sender, and gives the kind of its [answer](Self::answer), if it draws one.
@@ -176,9 +243,10 @@ impl Incoming {
 
     /// When to look again at the acknowledgement that it holds, if it holds one. That is `now` if it is due.
     #[inline]
-    pub fn next_ack_check(&self, now: Time, design: &NicDesign) -> Option<Time> {
+    pub fn next_ack_check(&mut self, (me, now): (EndpointId, Time), known: &mut TermsCache, network: &Network) -> Option<Time> {
         let HeldAck { first, latest, .. } = self.held()?;
-        let due = (latest + design.profile(self.profile).ack_delay).min(first + self.longest_hold);
+        let (profile, longest_hold) = self.terms(me, known, network);
+        let due = (latest + network.nic().profile(profile).ack_delay).min(first + longest_hold);
         Some(next_check(due, latest, now))
     }
 

@@ -9,12 +9,15 @@
 //!
 //! A message is cut into [parts](part), one for each connection that it is spread over. A frame names its packet by a
 //! *sequence number*, which counts all that its source has been given. A connection has *packet numbers* of its own, from
-//! 0 each time that it gets busy. The [directory] at each end leads from the one to the other.
+//! 0 each time that it gets busy. At each end a [table] leads from a peer to its connection, whose [parts](part_queue) lead
+//! from the one number to the other.
+//!
+//! A NIC has no events of its own. It keeps its [timers], says when it next has work, and is [advanced](advance) to then.
 
+mod advance;
 mod connection;
 pub mod counter;
 pub mod design;
-mod directory;
 pub mod endpoint;
 mod entropy;
 mod feedback;
@@ -27,12 +30,15 @@ pub mod over_credits;
 mod pacer;
 mod packet_set;
 pub mod part;
+mod part_queue;
 mod plane_watch;
+mod prefetch;
 mod ready;
 mod receiver;
 mod scheduler;
 mod scoreboard;
 mod send_queue;
 mod sender;
-mod span;
 mod table;
+mod terms_cache;
+mod timers;

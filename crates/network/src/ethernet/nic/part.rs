@@ -46,6 +46,14 @@ pub struct Part {
     pub last_bytes: u16,
 }
 
+impl Part {
+    /// On the wire.
+    #[inline(always)]
+    pub fn bytes(self) -> u64 {
+        u64::from(self.packets - 1) * u64::from(self.full_bytes) + u64::from(self.last_bytes)
+    }
+}
+
 /// Parts of nearly equal length. A message with fewer packets than there are connections takes some at random.
 #[inline]
 pub fn parts(manifest: Manifest, network: &Network) -> impl ExactSizeIterator<Item = Part> {
@@ -55,9 +63,10 @@ pub fn parts(manifest: Manifest, network: &Network) -> impl ExactSizeIterator<It
     let last_payload = (manifest.size.0 - (packets - 1) * u64::from(transport.mtu)) as u32;
     let count = packets.min(lanes.unwrap_or(1).into());
     (0..count as u16).map(u64::from).map(move |nth| {
-        let [start, end] = [nth, nth + 1].map(|edge| (edge * packets / count) as u32);
+        let edge = |nth: u64| if count == 1 { nth * packets } else { nth * packets / count } as u32;
+        let [start, end] = [edge(nth), edge(nth + 1)];
         let lane = |lanes: u16| {
-            let number = (mix(manifest.first.into()) / 2 + nth) % u64::from(lanes);
+            let number = if lanes == 1 { 0 } else { (mix(manifest.first.into()) / 2 + nth) % u64::from(lanes) };
             Lane { class, number: number as u8 }
         };
         let payload = if nth + 1 == count { last_payload } else { transport.mtu };

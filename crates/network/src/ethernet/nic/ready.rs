@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_at};
 
+use super::table::Handle;
 use crate::containers::capacity::ReleaseSpare;
-use crate::ethernet::frame::Handle;
 
 /// What a NIC has queues for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,10 +54,23 @@ impl Ready {
         if queue == 0 { self.first.front } else { self.others[queue - 1].front }
     }
 
-    /// The same, if there is only one queue.
+    /// The one whose turn comes so many later.
+    #[inline(always)]
+    pub fn behind_front(&self, queue: usize, turns: usize) -> Option<Handle> {
+        if queue == 0 { &self.first } else { &self.others[queue - 1] }.rest.get(turns - 1).copied()
+    }
+
+    /// The first, if there is only one queue.
     #[inline(always)]
     pub fn front_of_only_queue(&self) -> Option<Handle> {
         self.first.front.filter(|_| self.others.is_empty())
+    }
+
+    /// Prefetches the ends of its first queue.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        let rest = &self.first.rest;
+        rest.front().into_iter().chain(rest.back()).for_each(|end| prefetch_at(end));
     }
 
     /// How many of its flows are of this `class` or a higher one.

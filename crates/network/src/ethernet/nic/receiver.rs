@@ -3,19 +3,18 @@
 //! Manifests and closes come in the order in which the sender took messages on and was done with them. So a connection
 //! is busy here with the same messages as there, and needs no timer to be forgotten.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
 
-use super::directory::{Directory, Entries, Entry};
-use super::incoming::Incoming;
+use super::incoming::{Expected, Incoming};
 use super::pacer::ConnectionId;
 use super::part::parts;
-use super::span::Span;
-use super::table::Table;
+use super::part_queue::{Queued, Span};
+use super::table::{Handle, Listed, Table};
+use super::terms_cache::TermsCache;
 use crate::Network;
-use crate::ethernet::frame::Frame;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::report::Message;
@@ -24,19 +23,22 @@ use crate::report::Message;
 #[repr(C)]
 pub struct Receiver {
     pub connections: Table<Incoming>,
-    pub(super) parts: Directory<Progress>,
+    /// The messages that have several parts, by their source and their first packet.
+    pub(super) spread: BTreeMap<(EndpointId, u32), Spread>,
+    #[serde(skip)]
+    pub terms: TermsCache,
 }
 
-/// How far a part of a message has got.
+/// How far the parts of one message have got.
 #[derive(Debug, Serialize, Deserialize, Portable)]
-pub(super) struct Progress {
+pub(super) struct Spread {
     manifest: Manifest,
-    /// Which of how many parts it is.
-    nth: u16,
-    parts: u16,
-    /// When the last of it came, or [`Time::MAX`].
+    /// How many have yet to come, and to be closed.
+    missing: u16,
+    open: u16,
+    /// When the last came, or [`Time::MAX`].
     delivered: Time,
-    /// Once its sender is done with it: whether that has seen it acknowledged.
+    /// Whether all that are closed were acknowledged.
     is_acknowledged: bool,
 }
 
@@ -50,38 +52,38 @@ pub struct Closed {
 
 impl Receiver {
     #[inline]
-    pub fn expect(&mut self, ends @ [source, _]: [EndpointId; 2], manifest: Manifest, network: &Network) {
+    pub fn expect(&mut self, source: EndpointId, manifest: Manifest, network: &Network) {
         let parts = parts(manifest, network);
         let count = parts.len() as u16;
-        for (nth, part) in (0..).zip(parts) {
-            let (handle, connection) =
-                self.connections.open(source, part.lane, || Incoming::new(ends, part, network));
-            let span = Span {
-                first: part.first,
-                start: connection.expect(part.packets),
-                packets: part.packets,
-                connection: handle,
-                is_measured: network.recording.window.contains(manifest.created),
-            };
-            let notes =
-                Progress { manifest, nth, parts: count, delivered: Time::MAX, is_acknowledged: false };
-            self.parts.push(source, span, notes);
+        if count > 1 {
+            let all = Spread { manifest, missing: count, open: count, delivered: Time::MAX, is_acknowledged: true };
+            self.spread.insert((source, manifest.first), all);
+        }
+        let is_measured = network.recording.window.contains(manifest.created);
+        let notes = Expected { manifest, is_measured, is_spread: count > 1, delivered: Time::MAX };
+        for part in parts {
+            let span = Span { first: part.first, start: 0, packets: part.packets };
+            let new = || Incoming::new(source, part.lane, Queued { span, notes });
+            let (_, connection) = self.connections.open((source, part.lane, part.first), new);
+            if connection.first() != part.first {
+                let start = connection.parts.newest().span.end();
+                connection.parts.push(Queued { span: Span { start, ..span }, notes });
+            }
         }
     }
 
-    /// The part and the connection of a packet, unless its sender has closed it, and so wants no answer.
-    #[inline(always)]
-    pub fn look_up(&mut self, frame: &Frame) -> Option<(&Span, &mut Incoming)> {
-        let span = self.parts.look_up(frame.source(), frame.sequence)?;
-        Some((span, self.connections.get(span.connection)?))
-    }
-
-    /// Notes that a packet has completed its part. Returns its message if that is now whole.
+    /// Notes that the packet with a `sequence` number has completed its part. Returns its message if that is now whole.
     #[inline]
-    pub fn complete(&mut self, frame: &Frame, now: Time) -> Option<Manifest> {
-        let (entries, place) = self.parts.find(frame.source(), frame.sequence)?;
-        entries[place].notes.delivered = now;
-        (delivered(entries, siblings(entries, place)) == now).then_some(entries[place].notes.manifest)
+    pub fn complete(&mut self, handle: Handle, sequence: u32, now: Time) -> Option<Manifest> {
+        let connection = self.connections.get(handle)?;
+        let (source, part) = (connection.peer(), &mut connection.parts.with_sequence(sequence).notes);
+        part.delivered = now;
+        if part.is_spread {
+            let all = self.spread.get_mut(&(source, part.manifest.first))?;
+            all.missing -= 1;
+            all.delivered = (all.missing == 0).then_some(now)?;
+        }
+        Some(part.manifest)
     }
 
     /// Forgets a part that its sender has seen acknowledged, or has given up.
@@ -93,55 +95,36 @@ impl Receiver {
         is_acknowledged: bool,
     ) -> Result<Closed, Impossible> {
         let not_open = || impossible!("the message is not open");
-        let (entries, place) = self.parts.close(source, first).ok_or_else(not_open)?;
-        let Entry { span: Span { connection: handle, .. }, ref mut notes, .. } = entries[place];
+        let found = self.connections.find(source, first).filter(|(_, it)| it.parts.oldest.span.first == first);
+        let (handle, connection) = found.ok_or_else(not_open)?;
+        let (Expected { manifest, is_spread, delivered, .. }, id) = (connection.parts.oldest.notes, connection.id);
         ensure!(
-            !is_acknowledged || notes.delivered != Time::MAX,
+            !is_acknowledged || delivered != Time::MAX,
             "the sender takes a message for acknowledged, of which some has not arrived"
         );
-        notes.is_acknowledged = is_acknowledged;
-        let (manifest, places) = (notes.manifest, siblings(entries, place));
-        let verdict = |all: bool, entry: &Entry<Progress>| {
-            (!entry.is_open).then_some(all & entry.notes.is_acknowledged)
-        };
-        let message = places.clone().map(|place| &entries[place]).try_fold(true, verdict);
-        let message = message.map(|all| (manifest, delivered(entries, places.clone()), all));
-        if message.is_some() {
-            self.parts.remove(source, manifest.first, places.len());
+        let has_more = connection.close_oldest();
+        self.connections.close_part(handle, first);
+        if !has_more {
+            self.connections.remove(handle);
         }
-        let connection = self.connections.get(handle).ok_or_else(not_open)?;
-        connection.open_parts -= 1;
-        let (lane, is_idle) = (connection.lane, connection.open_parts == 0);
-        Ok(Closed { connection: is_idle.then(|| self.connections.remove(source, lane, handle).id), message })
+        let mut message = Some((manifest, delivered, is_acknowledged));
+        if is_spread {
+            let key = (source, manifest.first);
+            let all = self.spread.get_mut(&key).ok_or_else(not_open)?;
+            (all.open, all.is_acknowledged) = (all.open - 1, all.is_acknowledged & is_acknowledged);
+            let all = (all.open == 0).then(|| self.spread.remove(&key)).flatten();
+            message = all.map(|all| (manifest, all.delivered, all.is_acknowledged));
+        }
+        Ok(Closed { connection: (!has_more).then_some(id), message })
     }
 
+    /// By their source, and then in its order.
     pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
-        self.parts.iter().flat_map(move |(source, entries)| {
-            let heads = entries
-                .iter()
-                .enumerate()
-                .filter(|(_, entry)| entry.span.first == { entry.notes.manifest.first });
-            heads.map(move |(place, entry)| {
-                Message::new(source, me, entry.notes.manifest, delivered(entries, siblings(entries, place)))
-            })
-        })
+        let parts = self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
+        let whole = parts.filter(|(_, part)| !part.is_spread).map(|(from, it)| (from, it.manifest, it.delivered));
+        let spread = self.spread.iter().map(|(&(from, _), all)| (from, all.manifest, all.delivered));
+        let mut all = Vec::from_iter(whole.chain(spread));
+        all.sort_unstable_by_key(|&(from, manifest, _)| (from, manifest.first));
+        all.into_iter().map(move |(from, manifest, delivered)| Message::new(from, me, manifest, delivered))
     }
-
-    #[inline(always)]
-    pub fn prefetch(&self, frame: Option<&Frame>) {
-        self.connections.prefetch(self.parts.likely_connection(frame));
-    }
-}
-
-/// The places of all the parts of one message, which lie side by side.
-#[inline]
-fn siblings(entries: &Entries<Progress>, place: usize) -> Range<usize> {
-    let Progress { nth, parts, .. } = entries[place].notes;
-    place - usize::from(nth)..place + usize::from(parts - nth)
-}
-
-/// When the last of these parts came, or [`Time::MAX`].
-#[inline]
-fn delivered(entries: &Entries<Progress>, places: Range<usize>) -> Time {
-    places.map(|place| entries[place].notes.delivered).max().unwrap_or(Time::MAX)
 }

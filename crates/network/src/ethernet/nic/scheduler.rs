@@ -10,19 +10,20 @@ use super::counter::{Counter, OneByOne};
 use super::link_layer::{Context, LinkLayer};
 use super::ready::Shape;
 use super::sender::{Sender, set_timer};
+use super::table::Handle;
+use super::timers::{Timer, Timers};
 use crate::Network;
-use crate::ethernet::frame::{Frame, Handle, Signal};
+use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
-use crate::event::Event;
 use crate::ids::PortId;
 use crate::report::Observation;
 
+const TURNS_AHEAD: usize = 2;
+
 impl<L: LinkLayer> Sender<L> {
+    /// Sends what is due now, at the time that it has [noted](Self::wake_at).
     #[inline(always)]
     pub fn on_wake(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) {
-        if self.wake_at != cx.now() {
-            return;
-        }
         self.wake_at = Time::MAX;
         // Nearly always there is one link and one class, whose turn a routine packet has.
         if let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue())
@@ -30,17 +31,10 @@ impl<L: LinkLayer> Sender<L> {
             && (port.free_at > cx.now()
                 || self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx))
         {
-            return self.wake_by(self.ports[0].free_at, cx);
+            self.wake_at = self.ports[0].free_at;
+            return;
         }
         self.serve(network, cx);
-    }
-
-    #[inline(always)]
-    fn wake_by(&mut self, time: Time, cx: &mut Context<L>) {
-        if time < self.wake_at {
-            self.wake_at = time;
-            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
-        }
     }
 
     pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
@@ -80,7 +74,7 @@ impl<L: LinkLayer> Sender<L> {
         let nic = self.nic(network, cx);
         let Some(connection) = self.connections.get(handle) else { return };
         let plane = connection.pinned_plane(self.ports.len());
-        if may_queue::<L>((handle, connection), self.ports[plane].free_at, nic, cx) {
+        if may_queue((handle, connection), self.ports[plane].free_at, &mut self.timers, nic) {
             connection.waits_for = WaitsFor::Link;
             self.ready.push(nic.design.shape.queue(plane, connection.class), handle);
         } else if connection.has_yet_to_ask && connection.waits_for == WaitsFor::Answer {
@@ -129,7 +123,7 @@ impl<L: LinkLayer> Sender<L> {
         let served =
             self.ports[..planes].iter().enumerate().filter(|&port| self.turn_at(port, shape).is_some());
         let time = served.map(|(_, port)| port.free_at).fold(Time::MAX, Time::min);
-        self.wake_by(time.max(self.earliest_start(shape)).max(cx.now()), cx);
+        self.wake_at = self.wake_at.min(time.max(self.earliest_start(shape)).max(cx.now()));
     }
 
     #[inline(always)]
@@ -208,7 +202,7 @@ impl<L: LinkLayer> Sender<L> {
             if let Some(connection) = self.connections.get(handle)
                 && (!connection.has_news || connection.may_send(nic).is_some_and(|time| time <= start))
             {
-                set_timer::<L>(handle, connection, cx);
+                set_timer((handle, connection), &mut self.timers, nic.now);
                 // It shares its link with no lower class.
                 let waiting_flows = match connection.class {
                     0 => self.ready.flows,
@@ -223,10 +217,11 @@ impl<L: LinkLayer> Sender<L> {
                     cx,
                 );
                 let others = NicContext { waiting_flows: self.ready.flows - 1, ..nic };
-                match may_queue::<L>((handle, connection), port.free_at, others, cx) {
+                match may_queue((handle, connection), port.free_at, &mut self.timers, others) {
                     true => self.rotate(queue),
                     false => self.ready.pop(queue),
                 }
+                self.prefetch_ahead(queue);
                 self.retransmitted += u64::from(retry);
                 cx.observe(Observation::Sent { time: start, retry });
                 return self.note_sent((plane, start), shape, network);
@@ -257,7 +252,7 @@ impl<L: LinkLayer> Sender<L> {
         #[inline(never)]
         fn among_several<L: LinkLayer>(sender: &mut Sender<L>, queue: usize) {
             sender.ready.rotate(queue);
-            sender.ready.front(queue).inspect(|&next| sender.connections.prefetch(next));
+            sender.prefetch_ahead(queue);
         }
 
         if self.ready.flows > 1 {
@@ -272,32 +267,39 @@ impl<L: LinkLayer> Sender<L> {
         self.schedule(handle, network, cx);
     }
 
-    /// Prefetches the connection that will probably send next.
+    /// Prefetches the connection that sends a few turns from now.
+    #[inline(always)]
+    fn prefetch_ahead(&self, queue: usize) {
+        self.ready.behind_front(queue, TURNS_AHEAD).inspect(|&handle| self.connections.prefetch(handle));
+    }
+
+    /// Prefetches those that send before that one.
     #[inline(always)]
     pub fn prefetch_next(&self) {
-        self.ready.front(0).inspect(|&handle| self.connections.prefetch(handle));
+        let behind = (1..=TURNS_AHEAD).map_while(|turns| self.ready.behind_front(0, turns));
+        self.ready.front(0).into_iter().chain(behind).for_each(|handle| self.connections.prefetch(handle));
     }
 }
 
 /// Whether a connection waits only for its link, which is `free_at` some time. If not, it is left to wait for its pace or
 /// for an answer.
 #[inline(always)]
-fn may_queue<L: LinkLayer>(
+fn may_queue(
     (handle, connection): (Handle, &mut Connection),
     free_at: Time,
+    timers: &mut Timers,
     nic: NicContext,
-    cx: &mut Context<L>,
 ) -> bool {
     connection.has_news = false;
     connection.waits_for = match connection.may_send(nic) {
         // With one path, it could not go before its link is free in any case.
         Some(time) if time <= nic.now || time <= free_at && !nic.design.is_sprayed() => return true,
         Some(time) => {
-            cx.schedule(time - nic.now, L::event(Signal::Pace(handle)));
+            timers.set(time, Timer::Pace(handle));
             WaitsFor::Pacing
         }
         None => {
-            set_timer::<L>(handle, connection, cx);
+            set_timer((handle, connection), timers, nic.now);
             WaitsFor::Answer
         }
     };

@@ -11,20 +11,22 @@ use super::packet_set::PacketSet;
 use super::send_queue::SendQueue;
 use crate::ethernet::frame::{Flag, Frame, serial_difference};
 
-/// The least room for records, once there is one.
+/// So many records need no allocation.
 const FIRST_RECORDS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Scoreboard {
-    /// A ring, whose length is a power of two, with each packet that has been sent from the first unacknowledged one on.
+    /// A ring, whose length is a power of two, with each packet that has been sent from the first unacknowledged one on. It
+    /// is `few` until that is too short.
     #[serde(with = "warpsim_model::in_bulk")]
-    records: Vec<Record>,
+    many: Vec<Record>,
     arrived: PacketSet,
     /// No packet before this one is outstanding for the first time.
     oldest_new: u32,
     /// Once it has lost a packet.
     losses: Option<Box<Losses>>,
+    few: [Record; FIRST_RECORDS],
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -42,7 +44,7 @@ struct Losses {
 /// When a packet's latest copy left. Below that is a bit for whether it is lost, and two for whether it is the first, the
 /// second or a later one.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
 )]
 struct Record(u64);
 
@@ -74,15 +76,22 @@ impl Record {
 
 impl Scoreboard {
     #[inline(always)]
-    fn place(&self, packet: u32) -> usize {
-        packet as usize & self.records.len().wrapping_sub(1)
+    fn record(&self, packet: u32) -> &Record {
+        let ring = if self.many.is_empty() { &self.few[..] } else { &self.many };
+        &ring[packet as usize & (ring.len() - 1)]
+    }
+
+    #[inline(always)]
+    fn record_mut(&mut self, packet: u32) -> &mut Record {
+        let ring = if self.many.is_empty() { &mut self.few[..] } else { &mut self.many };
+        &mut ring[packet as usize & (ring.len() - 1)]
     }
 
     /// Prefetches the records that are a few past each end; and those of the packets that are about to be `answered`, if
     /// they may be out of order.
     #[inline(always)]
     pub fn prefetch(&self, progress: &Progress, answered: impl Iterator<Item = u32>) {
-        let prefetch = |packet| prefetch_at(self.records.as_ptr().wrapping_add(self.place(packet)));
+        let prefetch = |packet| prefetch_at(self.record(packet));
         prefetch(progress.unsent.wrapping_add(4));
         match self.arrived.has_gaps() {
             true => answered.for_each(prefetch),
@@ -93,17 +102,17 @@ impl Scoreboard {
     /// How many records it has room for.
     #[inline(always)]
     pub fn capacity(&self) -> u32 {
-        self.records.len() as u32
+        self.many.len().max(FIRST_RECORDS) as u32
     }
 
     #[cold]
     fn grow(&mut self, progress: &Progress) {
-        let length = FIRST_RECORDS.max(2 * self.records.len());
+        let length = 2 * self.capacity() as usize;
         let mut records = vec![Record(0); length];
         for packet in progress.unacknowledged..progress.unsent {
-            records[packet as usize & (length - 1)] = self.records[self.place(packet)];
+            records[packet as usize & (length - 1)] = *self.record(packet);
         }
-        self.records = records;
+        (self.many, self.few) = (records, Default::default());
     }
 
     /// Notes that the next packet leaves.
@@ -121,18 +130,18 @@ impl Scoreboard {
     /// The same for a new packet whose record fits.
     #[inline(always)]
     pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
-        let (packet, place) = (progress.next, self.place(progress.next));
-        self.records[place] = Record::new(now, 1);
+        let packet = progress.next;
+        *self.record_mut(packet) = Record::new(now, 1);
         (progress.next, progress.unsent) = (packet + 1, packet + 1);
     }
 
     #[cold]
     fn send_again(&mut self, progress: &mut Progress, now: Time) {
-        let place = self.place(progress.next);
-        self.records[place] = Record::new(now, self.records[place].copies() + 1);
+        let record = Record::new(now, self.record(progress.next).copies() + 1);
+        *self.record_mut(progress.next) = record;
         self.oldest_resent();
         let losses = self.losses.get_or_insert_default();
-        losses.resent.push_back((progress.next, self.records[place]));
+        losses.resent.push_back((progress.next, record));
         losses.packets.pop_front();
         losses.choose_next(progress);
     }
@@ -228,8 +237,7 @@ impl Scoreboard {
 
     /// Marks an outstanding packet for retransmission, and returns its size.
     fn lose(&mut self, packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> u64 {
-        let place = self.place(packet);
-        self.records[place].0 |= Record::LOST;
+        self.record_mut(packet).0 |= Record::LOST;
         let (losses, bytes) = (self.losses.get_or_insert_default(), queue.packet(packet).bytes.into());
         losses.packets.insert(losses.packets.partition_point(|&other| other < packet), packet);
         losses.choose_next(progress);
@@ -277,8 +285,7 @@ impl Scoreboard {
     /// The record of a packet that has been sent, and has neither arrived nor been given up for lost.
     #[inline(always)]
     fn outstanding(&self, packet: u32) -> Option<Record> {
-        let record = self.records.get(self.place(packet));
-        record.copied().filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
+        Some(*self.record(packet)).filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
     }
 
     /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says

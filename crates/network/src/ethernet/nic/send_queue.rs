@@ -1,44 +1,34 @@
 //! The parts of messages that a connection has yet to see acknowledged, as one run of packets. Sizes are on the wire.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use super::part::Part;
-use crate::containers::capacity::ReleaseSpare;
+use super::part_queue::{PartQueue, Queued, Span};
 
 /// Only the first packet of a part needs more than the connection's own record.
-#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct SendQueue {
-    /// A copy of the part that was last [looked up](Self::packet).
-    recent: Queued,
+    /// A copy of the part that was last [looked up](Self::packet), which it still holds.
+    recent: Span,
+    last_bytes: u16,
+    /// The size of all packets but the last of each part.
+    full_bytes: u16,
     /// All the packets and bytes that it has been given.
     pub packets: u32,
     pub bytes: u64,
-    /// It has no packets if the queue is empty.
-    oldest: Queued,
-    later: VecDeque<Queued>,
+    parts: PartQueue<Sizes>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-struct Queued {
-    bytes_before: u64,
-    /// The sequence number and the packet number of its first packet.
-    first: u32,
-    start: u32,
-    packets: u32,
-    full_bytes: u16,
-    last_bytes: u16,
-}
-
-impl Queued {
-    #[inline(always)]
-    fn has(&self, packet: u32) -> bool {
-        packet.wrapping_sub(self.start) < self.packets
-    }
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[repr(C, packed(4))]
+struct Sizes {
+    /// Of all earlier parts, and of its own last packet.
+    before: u64,
+    last: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -50,43 +40,50 @@ pub struct Packet {
 }
 
 impl SendQueue {
-    pub fn push(&mut self, Part { first, packets, full_bytes, last_bytes, .. }: Part) {
-        let part =
-            Queued { bytes_before: self.bytes, first, start: self.packets, packets, full_bytes, last_bytes };
-        match self.is_empty() {
-            true => (self.oldest, self.recent) = (part, part),
-            false => self.later.push_back(part),
-        }
-        self.bytes += u64::from(packets - 1) * u64::from(full_bytes) + u64::from(last_bytes);
-        self.packets += packets;
+    #[inline(always)]
+    pub fn new(part @ Part { first, packets, full_bytes, last_bytes, .. }: Part) -> Self {
+        let span = Span { first, start: 0, packets };
+        let parts = PartQueue::new(Queued { span, notes: Sizes { before: 0, last: last_bytes } });
+        Self { recent: span, last_bytes, full_bytes, packets, bytes: part.bytes(), parts }
     }
 
-    /// Whether its first part ends by a packet number. It must have one.
+    pub fn push(&mut self, part @ Part { first, packets, last_bytes, .. }: Part) {
+        let span = Span { first, start: self.packets, packets };
+        self.parts.push(Queued { span, notes: Sizes { before: self.bytes, last: last_bytes } });
+        (self.bytes, self.packets) = (self.bytes + part.bytes(), self.packets + packets);
+    }
+
+    /// Whether its first part ends by a packet number.
     #[inline(always)]
     pub fn has_part_before(&self, end: u32) -> bool {
-        self.oldest.start + self.oldest.packets <= end
+        self.parts.oldest.span.end() <= end
     }
 
-    /// Takes out the first part, and returns its sequence numbers.
-    pub fn pop(&mut self) -> Range<u32> {
-        let part = std::mem::replace(&mut self.oldest, self.later.pop_front().unwrap_or_default());
-        self.later.release_spare();
-        part.first..part.first + part.packets
+    /// Returns the sequence numbers of the first part, and whether it has others. Only then is that one taken out.
+    #[inline]
+    pub fn pop(&mut self) -> (Range<u32>, bool) {
+        let Span { first, packets, .. } = self.parts.oldest.span;
+        let has_more = self.parts.pop();
+        if self.recent.first == first {
+            (self.recent, self.last_bytes) = (self.parts.oldest.span, self.parts.oldest.notes.last);
+        }
+        (first..first + packets, has_more)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.oldest.packets == 0
+    pub fn firsts(&self) -> impl Iterator<Item = u32> {
+        self.parts.iter().map(|part| part.span.first)
     }
 
+    /// The number of the packet with a `sequence` number, if it holds that.
     #[inline(always)]
-    fn part_of(&self, packet: u32) -> &Queued {
-        if self.oldest.has(packet) { &self.oldest } else { self.search(packet) }
+    pub fn number_of(&mut self, sequence: u32) -> Option<u32> {
+        self.recent.number_of(sequence).or_else(|| self.parts.with_sequence(sequence).span.number_of(sequence))
     }
 
-    #[inline(never)]
-    fn search(&self, packet: u32) -> &Queued {
-        let newest = self.later.back().filter(|part| part.has(packet));
-        newest.unwrap_or_else(|| &self.later[self.later.partition_point(|part| part.start <= packet) - 1])
+    /// The same if it is of the part that was last looked up, and otherwise any number.
+    #[inline(always)]
+    pub fn likely_number_of(&self, sequence: u32) -> u32 {
+        sequence.wrapping_sub(self.recent.first).wrapping_add(self.recent.start)
     }
 
     /// How many *inner* packets there are from one on: those of the part that was last looked up, but for its last.
@@ -97,37 +94,35 @@ impl SendQueue {
 
     #[inline(always)]
     pub fn full_bytes(&self) -> u32 {
-        self.recent.full_bytes.into()
+        self.full_bytes.into()
     }
 
     /// One that is known to be an inner one.
     #[inline(always)]
     pub fn inner_packet(&self, packet: u32) -> Packet {
-        let Queued { first, start, full_bytes, .. } = self.recent;
-        Packet { sequence: first + (packet - start), bytes: full_bytes.into(), is_last: false }
+        let Span { first, start, .. } = self.recent;
+        Packet { sequence: first + (packet - start), bytes: self.full_bytes(), is_last: false }
     }
 
     /// One that it holds.
     #[inline(always)]
     pub fn packet(&mut self, packet: u32) -> Packet {
-        if self.inner_packets_from(packet) > 0 {
-            return self.inner_packet(packet);
+        if !self.recent.has_number(packet) {
+            std::hint::cold_path();
+            let Queued { span, notes } = *self.parts.with_number(packet);
+            (self.recent, self.last_bytes) = (span, notes.last);
         }
-        std::hint::cold_path();
-        if !self.recent.has(packet) {
-            self.recent = *self.part_of(packet);
-        }
-        let Queued { first, start, packets, full_bytes, last_bytes, .. } = self.recent;
-        let is_last = packet + 1 == start + packets;
-        let bytes = if is_last { last_bytes } else { full_bytes };
-        Packet { sequence: first + (packet - start), bytes: bytes.into(), is_last }
+        let is_last = packet + 1 == self.recent.end();
+        let bytes = if is_last { self.last_bytes } else { self.full_bytes };
+        Packet { sequence: self.recent.first + (packet - self.recent.start), bytes: bytes.into(), is_last }
     }
 
     /// The size of a packet that it has been given, if it still holds it and it is not full.
+    #[inline]
     pub fn short_bytes(&self, packet: u32) -> Option<u32> {
-        let part = (packet >= self.oldest.start).then(|| self.part_of(packet))?;
-        let is_short = packet + 1 == part.start + part.packets && part.last_bytes < part.full_bytes;
-        is_short.then_some(part.last_bytes.into())
+        let part = (packet >= self.parts.oldest.span.start).then(|| self.parts.with_number(packet))?;
+        let is_short = packet + 1 == part.span.end() && part.notes.last < self.full_bytes;
+        is_short.then_some(part.notes.last.into())
     }
 
     /// The size of all the packets before one that it holds, or before its end.
@@ -136,7 +131,7 @@ impl SendQueue {
         if packet == self.packets {
             return self.bytes;
         }
-        let part = self.part_of(packet);
-        part.bytes_before + u64::from(packet - part.start) * u64::from(part.full_bytes)
+        let part = self.parts.with_number(packet);
+        part.notes.before + u64::from(packet - part.span.start) * u64::from(self.full_bytes)
     }
 }

@@ -1,59 +1,139 @@
 //! The busy connections at one half of a NIC, side by side in a list. There are nearly always a few, but may be millions.
+//!
+//! Most peers have one connection, and a single entry of eight bytes leads to it, both from a frame and from a new message.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_at, prefetch_one};
+use warpsim_model::{Portable, prefetch_one};
 
 use super::part::Lane;
+use crate::containers::capacity::ReleaseSpare;
 use crate::containers::flat_map::FlatMap;
-use crate::ethernet::frame::Handle;
 use crate::ids::EndpointId;
 
 /// An empty table keeps room for so many.
 const SPARE_SLOTS: usize = 4;
 
+/// A connection's place in its table. A timer or a queue may hold one for longer than the connection is there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
+pub struct Handle {
+    /// How many the table had taken in before it.
+    serial: u32,
+    slot: u32,
+}
+
+/// What a table asks of a connection.
+pub trait Listed {
+    fn peer(&self) -> EndpointId;
+
+    fn lane(&self) -> Option<Lane>;
+
+    /// The sequence number of the packet with which it got busy.
+    fn first(&self) -> u32;
+
+    /// Those with which its parts begin, in order.
+    fn firsts(&self) -> impl Iterator<Item = u32>;
+}
+
 #[derive(Debug, Serialize, Deserialize, Portable)]
-#[repr(u32)]
+#[repr(u32, align(64))]
 enum Slot<C> {
     Used { serial: u32, connection: C },
     Free { next: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Table<C> {
     slots: Vec<Slot<C>>,
+    /// The last entry of `sole` that was used.
+    #[serde(skip)]
+    recent: Recent,
+    used: u32,
     /// The first of the free slots, or the number of slots if none is.
     free: u32,
-    used: u32,
+    /// By peer: one more than the slot of its only connection; or else what it has, if it has had several at once.
+    sole: FlatMap<NonZeroU32>,
+    crowds: Option<Box<FlatMap<Crowd>>>,
     next_serial: u32,
-    /// Those that further messages may join, by their [keys](key). No packet needs this.
-    lasting: FlatMap<Handle>,
 }
 
-#[inline(always)]
-fn key(peer: EndpointId, Lane { class, number }: Lane) -> u64 {
-    u64::from(class) << 40 | u64::from(number) << 32 | u64::from(peer.0)
+#[derive(Clone, Copy, Portable)]
+struct Recent {
+    peer: EndpointId,
+    slot: u32,
+}
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self { peer: EndpointId(u32::MAX), slot: 0 }
+    }
+}
+
+impl std::fmt::Debug for Recent {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("_")
+    }
+}
+
+/// The slots of one peer's connections.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+struct Crowd {
+    /// By the sequence numbers with which their parts begin, and with which they got busy.
+    by_first: VecDeque<(u32, u32)>,
+    /// Of those that further messages may join, in order.
+    by_lane: Vec<(Lane, u32)>,
+}
+
+impl Crowd {
+    fn of(connection: &impl Listed, slot: u32) -> Self {
+        let first = connection.first();
+        let firsts = std::iter::once(first).chain(connection.firsts().filter(|&other| other != first));
+        Self {
+            by_first: firsts.map(|first| (first, slot)).collect(),
+            by_lane: Vec::from_iter(connection.lane().map(|lane| (lane, slot))),
+        }
+    }
+
+    fn place_of(&self, sequence: u32) -> Option<usize> {
+        self.by_first.partition_point(|&(first, _)| first <= sequence).checked_sub(1)
+    }
+
+    fn unlist(&mut self, first: u32) {
+        self.place_of(first).map(|place| self.by_first.remove(place));
+        self.by_first.release_spare();
+    }
 }
 
 impl<C> Default for Table<C> {
     fn default() -> Self {
-        Self { slots: Vec::new(), free: 0, used: 0, next_serial: 0, lasting: FlatMap::default() }
+        let (recent, sole) = Default::default();
+        Self { slots: Vec::new(), recent, used: 0, free: 0, sole, crowds: None, next_serial: 0 }
     }
 }
 
-impl<C> Table<C> {
+impl<C: Listed> Table<C> {
     #[inline(always)]
     pub fn get(&mut self, handle: Handle) -> Option<&mut C> {
-        match self.slots.get_mut(handle.slot as usize)? {
+        self.at(handle.slot).filter(|(own, _)| own.serial == handle.serial).map(|(_, connection)| connection)
+    }
+
+    /// The same, for reading.
+    #[inline(always)]
+    pub fn peek(&self, handle: Handle) -> Option<&C> {
+        match self.slots.get(handle.slot as usize)? {
             Slot::Used { serial, connection } if *serial == handle.serial => Some(connection),
             _ => None,
         }
     }
 
-    /// The same, for reading.
-    pub fn peek(&self, handle: Handle) -> Option<&C> {
-        match self.slots.get(handle.slot as usize)? {
-            Slot::Used { serial, connection } if *serial == handle.serial => Some(connection),
-            _ => None,
+    #[inline(always)]
+    fn at(&mut self, slot: u32) -> Option<(Handle, &mut C)> {
+        match self.slots.get_mut(slot as usize)? {
+            Slot::Used { serial, connection } => Some((Handle { slot, serial: *serial }, connection)),
+            Slot::Free { .. } => None,
         }
     }
 
@@ -63,59 +143,133 @@ impl<C> Table<C> {
             .filter_map(|slot| if let Slot::Used { connection, .. } = slot { Some(connection) } else { None })
     }
 
-    /// The connection of a `lane`, which is made first if it is not busy. With no lane it is a new one.
+    /// The only connection with a `peer` that can have the packet with a `sequence` number.
+    #[inline(always)]
+    pub fn find(&mut self, peer: EndpointId, sequence: u32) -> Option<(Handle, &mut C)> {
+        let slot = if self.recent.peer == peer { self.recent.slot } else { self.search(peer, sequence)? };
+        self.at(slot)
+    }
+
+    #[inline(never)]
+    fn search(&mut self, peer: EndpointId, sequence: u32) -> Option<u32> {
+        if let Some(slot) = self.sole.get(peer.0) {
+            self.recent = Recent { peer, slot: slot.get() - 1 };
+            return Some(self.recent.slot);
+        }
+        let crowd = self.crowds.as_ref()?.get(peer.0)?;
+        Some(crowd.by_first[crowd.place_of(sequence)?].1)
+    }
+
+    /// The connection for a part that begins with the packet `first`, and is later than all others. That is the one of its
+    /// `lane` if that is busy, and otherwise a new one.
+    #[inline(always)]
     pub fn open(
         &mut self,
-        peer: EndpointId,
-        lane: Option<Lane>,
+        (peer, lane, first): (EndpointId, Option<Lane>, u32),
         make: impl FnOnce() -> C,
     ) -> (Handle, &mut C) {
-        let vacancy = Handle { slot: self.free, serial: self.next_serial };
-        let handle = lane.map_or(vacancy, |lane| *self.lasting.entry(key(peer, lane), || vacancy));
-        if handle == vacancy {
-            self.insert(make());
-        }
-        (handle, self.get(handle).expect("a lane is listed only while its connection is here"))
-    }
-
-    fn insert(&mut self, connection: C) {
-        let used = Slot::Used { serial: self.next_serial, connection };
-        (self.used, self.next_serial) = (self.used + 1, self.next_serial.wrapping_add(1));
-        if let Some(slot) = self.slots.get_mut(self.free as usize) {
-            let Slot::Free { next } = std::mem::replace(slot, used) else {
-                unreachable!("it was listed as free")
-            };
-            self.free = next;
-        } else {
-            if self.slots.len() < SPARE_SLOTS {
-                self.slots.reserve_exact(1);
+        let slot = self.list(peer, lane, first);
+        if slot == self.free {
+            if slot as usize == self.slots.len() {
+                self.extend();
             }
-            self.slots.push(used);
-            self.free += 1;
+            let place = &mut self.slots[slot as usize];
+            let Slot::Free { next } = *place else { unreachable!("it was listed as free") };
+            *place = Slot::Used { serial: self.next_serial, connection: make() };
+            (self.free, self.used, self.next_serial) = (next, self.used + 1, self.next_serial.wrapping_add(1));
+            self.prefetch_slot(next);
+        }
+        self.at(slot).expect("a connection is listed only while it is here")
+    }
+
+    #[inline(never)]
+    fn extend(&mut self) {
+        if self.slots.len() < SPARE_SLOTS {
+            self.slots.reserve_exact(1);
+        }
+        self.slots.push(Slot::Free { next: self.free + 1 });
+    }
+
+    /// The slot for a part, which is the first free one if it needs a new connection.
+    #[inline(never)]
+    fn list(&mut self, peer: EndpointId, lane: Option<Lane>, first: u32) -> u32 {
+        let vacancy = self.free;
+        if self.crowds.as_ref().is_none_or(|crowds| crowds.get(peer.0).is_none()) {
+            let slot = self.sole.entry(peer.0, || NonZeroU32::MIN.saturating_add(vacancy)).get() - 1;
+            let other = (slot != vacancy).then(|| self.at(slot)).flatten().map(|(_, other)| other);
+            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else { return slot };
+            let crowd = Crowd::of(other, slot);
+            self.crowds.get_or_insert_default().entry(peer.0, || crowd);
+            self.sole.remove(peer.0);
+            self.recent = Recent::default();
+        }
+        let crowd = self.crowd(peer).expect("it has several");
+        let slot = lane.map_or(vacancy, |lane| match crowd.by_lane.binary_search_by_key(&lane, |it| it.0) {
+            Ok(place) => crowd.by_lane[place].1,
+            Err(place) => {
+                crowd.by_lane.insert(place, (lane, vacancy));
+                vacancy
+            }
+        });
+        crowd.by_first.push_back((first, slot));
+        slot
+    }
+
+    #[inline(always)]
+    fn crowd(&mut self, peer: EndpointId) -> Option<&mut Crowd> {
+        self.crowds.as_mut()?.get_mut(peer.0)
+    }
+
+    /// Notes that a connection no longer has the part that began with the packet `first`.
+    #[inline(always)]
+    pub fn close_part(&mut self, handle: Handle, first: u32) {
+        if self.crowds.is_some()
+            && let Some(peer) = self.peek(handle).filter(|it| it.first() != first).map(Listed::peer)
+            && let Some(crowd) = self.crowd(peer)
+        {
+            crowd.unlist(first);
         }
     }
 
-    /// Takes out a connection that is here.
-    pub fn remove(&mut self, peer: EndpointId, lane: Option<Lane>, handle: Handle) -> C {
-        let free = Slot::Free { next: std::mem::replace(&mut self.free, handle.slot) };
-        let Slot::Used { connection, .. } = std::mem::replace(&mut self.slots[handle.slot as usize], free)
-        else {
-            unreachable!("a connection is removed twice")
-        };
-        if let Some(lane) = lane {
-            self.lasting.remove(key(peer, lane));
+    /// Drops a connection that has no part left.
+    #[inline]
+    pub fn remove(&mut self, handle: Handle) {
+        self.unlist(handle);
+        self.slots[handle.slot as usize] = Slot::Free { next: self.free };
+        self.vacate(handle);
+    }
+
+    /// The same, but it hands that over.
+    #[inline(never)]
+    pub fn take(&mut self, handle: Handle) -> Option<C> {
+        self.unlist(handle);
+        let slot = std::mem::replace(&mut self.slots[handle.slot as usize], Slot::Free { next: self.free });
+        self.vacate(handle);
+        if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
+    }
+
+    #[inline]
+    fn unlist(&mut self, handle: Handle) {
+        let connection = self.peek(handle).expect("a connection is removed only once");
+        let (peer, first) = (connection.peer(), connection.first());
+        self.recent = Recent::default();
+        let Some(crowd) = self.crowd(peer) else { return self.sole.remove(peer.0) };
+        crowd.unlist(first);
+        crowd.by_lane.retain(|&(_, slot)| slot != handle.slot);
+        if crowd.by_first.is_empty() {
+            self.crowds.take_if(|crowds| {
+                crowds.remove(peer.0);
+                crowds.len() == 0
+            });
         }
-        self.used -= 1;
+    }
+
+    #[inline(always)]
+    fn vacate(&mut self, handle: Handle) {
+        (self.free, self.used) = (handle.slot, self.used - 1);
         if self.is_empty() && self.slots.len() > SPARE_SLOTS {
             (self.slots, self.free) = (Vec::new(), 0);
         }
-        connection
-    }
-
-    /// Whichever has the first slot.
-    #[inline(always)]
-    pub fn first(&self) -> Option<&C> {
-        if let Slot::Used { connection, .. } = self.slots.first()? { Some(connection) } else { None }
     }
 
     pub fn len(&self) -> u32 {
@@ -126,26 +280,38 @@ impl<C> Table<C> {
         self.used == 0
     }
 
-    /// Prefetches what it takes to open or to remove a peer's first lane.
+    /// The connection that was found last, or else any.
     #[inline(always)]
-    pub fn prefetch_lane(&self, peer: EndpointId) {
-        self.lasting.prefetch(key(peer, Lane { class: 0, number: 0 }));
+    pub fn latest(&self) -> Option<&C> {
+        let slot = self.slots.get(self.recent.slot as usize)?;
+        if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
     }
 
     #[inline(always)]
-    pub fn prefetch_vacancy(&self) {
-        self.prefetch(Handle { slot: self.free, serial: 0 });
+    pub fn prefetch_latest(&self) {
+        self.prefetch_slot(self.recent.slot);
     }
 
-    /// Prefetches enough to tell whether a connection is still here.
+    /// Prefetches what leads to a peer's only connection.
     #[inline(always)]
-    pub fn prefetch_serial(&self, handle: Handle) {
-        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_at(slot));
+    pub fn prefetch_entry(&self, peer: EndpointId) {
+        self.sole.prefetch(peer.0);
+    }
+
+    /// Prefetches that connection. It reads only what [leads](Self::prefetch_entry) there.
+    #[inline(always)]
+    pub fn prefetch_peer(&self, peer: EndpointId) {
+        self.prefetch_slot(self.sole.get(peer.0).map_or(self.free, |slot| slot.get() - 1));
     }
 
     /// Prefetches the slot that a connection is in, or was.
     #[inline(always)]
     pub fn prefetch(&self, handle: Handle) {
-        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_one(slot));
+        self.prefetch_slot(handle.slot);
+    }
+
+    #[inline(always)]
+    fn prefetch_slot(&self, slot: u32) {
+        self.slots.get(slot as usize).inspect(|&slot| prefetch_one(slot));
     }
 }

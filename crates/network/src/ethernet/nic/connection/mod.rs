@@ -17,6 +17,8 @@ use super::part::{Lane, Part};
 use super::plane_watch::PlaneWatch;
 use super::scoreboard::Scoreboard;
 use super::send_queue::SendQueue;
+use super::table::Listed;
+use super::terms_cache::TermsCache;
 use crate::Network;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
@@ -45,7 +47,7 @@ pub struct Connection {
     /// Its [reminders](Self::remind) since its last answer.
     reminders: u8,
     /// Unless it ends with its one message.
-    pub lane: Option<Lane>,
+    lane: Option<Lane>,
     /// When it last sent or heard anything.
     last_active: Time,
     /// When its last data packet left, if that was new and filled its largest window, or else [`Time::MAX`].
@@ -72,7 +74,7 @@ pub struct Connection {
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
     /// The sequence number of the packet with which it got busy. Grants name it by that.
-    pub first: u32,
+    first: u32,
     former_timeout: FormerTimeout,
 }
 
@@ -103,6 +105,7 @@ pub struct Congestion {
 }
 
 impl Congestion {
+    #[inline(always)]
     fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
         let entropies = Entropies::new(nic.design.load_balancing);
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
@@ -152,13 +155,34 @@ pub struct NicContext<'a> {
     pub waiting_flows: u32,
 }
 
+impl Listed for Connection {
+    #[inline(always)]
+    fn peer(&self) -> EndpointId {
+        self.destination
+    }
+
+    #[inline(always)]
+    fn lane(&self) -> Option<Lane> {
+        self.lane
+    }
+
+    #[inline(always)]
+    fn first(&self) -> u32 {
+        self.first
+    }
+
+    fn firsts(&self) -> impl Iterator<Item = u32> {
+        self.queue.firsts()
+    }
+}
+
 impl Connection {
     /// For the first `part` that it is to carry, in a `class`.
-    #[inline]
+    #[inline(always)]
     pub fn new(
         (destination, class): (EndpointId, u8),
         part: Part,
-        (idle, random): (&mut IdleConnections<Congestion>, &mut Random),
+        (idle, known, random): (&mut IdleConnections<Congestion>, &mut TermsCache, &mut Random),
         nic: NicContext,
         network: &Network,
     ) -> Self {
@@ -169,7 +193,7 @@ impl Connection {
         let planes = usize::from(network.planes());
         let plane = if design.is_sprayed() { 0 } else { plane_of(first_entropy, planes) as u8 };
         let way = kept.as_ref().map_or(Way { plane, ..Way::default() }, |kept| kept.way);
-        let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), way, network.parts());
+        let terms = known.get(([nic.me, destination], nic.me), Some(nic.now), way, network);
         let control = &*design.profile(terms.profile).control;
         let mut congestion = kept.unwrap_or_else(|| Congestion::new(&terms, nic, planes));
         congestion.adopt(&terms, nic);
@@ -199,7 +223,7 @@ impl Connection {
             on_wires: terms.on_wires,
             terms_taken: nic.now,
             profile_taken: nic.now,
-            queue: SendQueue::default(),
+            queue: SendQueue::new(part),
             progress: Progress::default(),
             routine_until: 0,
             span: design.profile(terms.profile).span,
@@ -212,21 +236,24 @@ impl Connection {
         }
     }
 
-    /// Now that all is acknowledged: leaves what a new connection would not know with the `idle` ones. A receiver forgets
-    /// its grants by then, so credit is not kept.
+    /// Now that all is acknowledged: whether it knows anything that a new connection would not. A receiver forgets its grants by
+    /// then, so credit does not count.
     #[inline]
-    pub fn rest(mut self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
+    pub fn is_worth_keeping(&mut self, nic: NicContext) -> bool {
         let Congestion { control: state, frozen_until, way, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
         let knows_of_load =
             nic.design.needs.grants.is_none() && (is_frozen || !self.control(nic).is_as_new(state));
         let knows_of_paths =
             way.has_waypoints || matches!(way.detour, Detour::Found(_)) || self.has_silent_planes();
-        if let Some(lane) = self.lane
-            && (knows_of_load || knows_of_paths)
-        {
-            self.congestion.knows_only_of_paths = !knows_of_load;
-            idle.keep((self.destination, lane), self.congestion, nic.now);
+        self.congestion.knows_only_of_paths = !knows_of_load;
+        self.lane.is_some() && (knows_of_load || knows_of_paths)
+    }
+
+    /// Leaves that with the `idle` ones.
+    pub fn rest(self, idle: &mut IdleConnections<Congestion>, now: Time) {
+        if let Some(lane) = self.lane {
+            idle.keep((self.destination, lane), self.congestion, now);
         }
     }
 
@@ -268,9 +295,10 @@ impl Connection {
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows, timeout: self.timeout }
     }
 
-    /// Prefetches the records of the packets that it will next send and hear of, and its entropies in other planes.
+    /// Prefetches the records of the packets that it will next send and that are about to be `answered`, and its entropies in other planes.
     #[inline(always)]
     pub fn prefetch_records(&self, answered: impl Iterator<Item = u32>) {
+        let answered = answered.map(|sequence| self.queue.likely_number_of(sequence));
         if let Recovery::Selective(board) = &self.recovery {
             board.prefetch(&self.progress, answered);
         }

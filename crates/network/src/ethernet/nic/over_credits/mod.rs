@@ -8,7 +8,7 @@ mod links;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, impossible};
+use warpsim_model::{Impossible, Portable, Time, impossible};
 
 use self::links::CreditLinks;
 use super::counter::OneByOne;
@@ -27,16 +27,41 @@ pub struct ConnectedEndpoint {
     pub endpoint: Endpoint<CreditLinks>,
     /// Of the packets that are on their way here, by their source.
     headers: BTreeMap<(EndpointId, Departure), TransportHeader>,
+    /// For each of the times at which its NIC [has work](Endpoint::due): when it will next be woken, or [`Time::MAX`].
+    woken_at: [Time; 2],
 }
 
 impl ConnectedEndpoint {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
         let links = CreditLinks::new(id, network, cx);
-        Self { endpoint: Endpoint::start(id, links, network, cx), headers: BTreeMap::new() }
+        let endpoint = Endpoint::start(id, links, network, cx);
+        let mut new = Self { endpoint, headers: BTreeMap::new(), woken_at: [Time::MAX; 2] };
+        new.ask_to_be_woken(cx);
+        new
     }
 
     #[inline(never)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        self.endpoint.work_now(network, cx)?;
+        self.take(event, network, cx)?;
+        self.endpoint.work_now(network, cx)?;
+        self.ask_to_be_woken(cx);
+        Ok(())
+    }
+
+    fn ask_to_be_woken(&mut self, cx: &mut Context) {
+        for (woken_at, due) in self.woken_at.iter_mut().zip(self.endpoint.due()) {
+            if due < *woken_at || *woken_at <= cx.now() {
+                *woken_at = due;
+                if due < Time::MAX {
+                    cx.schedule(due - cx.now(), Event::Wake(PortId(0)));
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn take(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let sender = &mut self.endpoint.sender;
         match *event {
             Event::Arrival(ref packet) => {
@@ -59,7 +84,7 @@ impl ConnectedEndpoint {
                 }
             }
             Event::Signal(Signal::Nic(ref signal)) => self.endpoint.on_signal(signal, network, cx)?,
-            Event::Wake(_) => sender.on_wake(&mut OneByOne, network, cx),
+            Event::Wake(_) => {}
             _ => self.endpoint.on_other_event(event, network, cx)?,
         }
         Ok(())

@@ -1,0 +1,97 @@
+//! Bringing into the cache what a NIC is about to use. Each step reads only what the one before has fetched.
+
+use warpsim_model::{Packets, prefetch_one};
+
+use super::endpoint::Endpoint;
+use super::link_layer::LinkLayer;
+use super::timers::Timer;
+use crate::ethernet::Event;
+use crate::ethernet::frame::{Frame, Signal};
+use crate::event::Announcement;
+use crate::fabric::AnyPacket;
+
+impl Endpoint {
+    /// Prefetches its ports and its latest connections, and says whether it has no others.
+    #[inline(always)]
+    pub fn prefetch_connections(&self) -> bool {
+        match &self.sender.ports[..] {
+            [port] => prefetch_one(port),
+            ports => ports.iter().for_each(prefetch_one),
+        }
+        self.sender.connections.prefetch_latest();
+        self.receiver.connections.prefetch_latest();
+        self.has_few_connections()
+    }
+
+    #[inline(always)]
+    fn has_few_connections(&self) -> bool {
+        self.sender.connections.len() <= 1 && self.receiver.connections.len() <= 1
+    }
+
+    /// Prefetches what leads to the connections of some `frames`.
+    #[inline(always)]
+    pub fn fetch_early(&self, frames: &Packets) {
+        if !self.prefetch_connections() {
+            self.sender.ready.prefetch();
+            self.sender.timers.prefetch();
+            read(frames).for_each(|frame| self.prefetch_entry(&frame));
+        }
+    }
+
+    /// Prefetches those connections, or else the records of its only one.
+    #[inline(always)]
+    pub fn fetch_late(&self, frames: &Packets) {
+        let Self { sender, receiver, .. } = self;
+        if self.has_few_connections() {
+            let answered = read(frames).filter(Frame::is_answer).map(|answer| answer.sequence);
+            sender.connections.latest().inspect(|connection| connection.prefetch_records(answered));
+            return;
+        }
+        sender.prefetch_next();
+        self.prefetch_for_alarm();
+        for frame in read(frames) {
+            match frame.is_answer() {
+                true => sender.connections.prefetch_peer(frame.source()),
+                false => receiver.connections.prefetch_peer(frame.source()),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_entry(&self, frame: &Frame) {
+        match frame.is_answer() {
+            true => self.sender.connections.prefetch_entry(frame.source()),
+            false => self.receiver.connections.prefetch_entry(frame.source()),
+        }
+    }
+
+    /// Prefetches what a single event will probably use.
+    #[inline]
+    pub fn anticipate(&self, event: &Event) {
+        self.prefetch_connections();
+        match *event {
+            Event::Arrival(ref frame) => self.prefetch_entry(frame),
+            Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Close { source, .. }) => {
+                self.receiver.connections.prefetch_entry(source)
+            }
+            _ => self.sender.prefetch_next(),
+        }
+    }
+}
+
+impl<L: LinkLayer> Endpoint<L> {
+    /// Prefetches the connection whose timer is the next.
+    #[inline(always)]
+    pub(super) fn prefetch_for_alarm(&self) {
+        match self.sender.timers.next() {
+            Some(Timer::AckDue(handle)) => self.receiver.connections.prefetch(handle),
+            Some(Timer::Pace(handle) | Timer::Timeout(handle)) => self.sender.connections.prefetch(handle),
+            _ => {}
+        }
+    }
+}
+
+#[inline(always)]
+fn read(frames: &Packets) -> impl Iterator<Item = Frame> {
+    frames.iter().filter_map(|(_, port, header)| Frame::from_header(port, header))
+}
