@@ -26,7 +26,7 @@ pub struct Call {
 }
 
 impl Call {
-    /// Stands for the key in a streak of hops or a batch, whose events are too short to name. None is after `end`, so a run that
+    /// Stands for the key in a streak of hops or a call of `advance`, whose events are too short to name. None is after `end`, so a run that
     /// passes that time by the handler alone finds out which is to blame.
     #[inline(always)]
     pub(crate) fn stretch(end: Time) -> Key {
@@ -46,7 +46,7 @@ impl Call {
         } else if self.key == Self::finish(time) {
             return format!("the finish of {lp}");
         } else if self.key == Self::stretch(time) {
-            return format!("a hop or a batch, by {time}");
+            return format!("a hop or an `advance`, by {time}");
         }
         format!("the handler of {lp} at {time}, for an event from {}", model.name(self.key.sender(model)))
     }

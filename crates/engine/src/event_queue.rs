@@ -59,7 +59,10 @@ impl<E> EventQueue<E> {
     #[inline(never)]
     fn push_off_wheel(&mut self, tick: u64, envelope: Envelope<E>) {
         if tick == self.tick {
-            assert!(self.since.insert(envelope.key, envelope).is_none(), "two events have one key");
+            if let Some(twin) = self.since.insert(envelope.key, envelope) {
+                assert!(twin.key.is_wake_up(), "two events have one key");
+                self.sorted.insert(self.sorted.partition_point(|other| other.key > twin.key), twin);
+            }
         } else {
             assert!(tick > self.tick, "time went backwards");
             self.later.entry(tick).or_default().push(envelope);

@@ -101,7 +101,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             wire::append(lp, &mut bytes);
             u128::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(&bytes))
         }));
-        for envelope in self.pending() {
+        for envelope in self.pending().filter(|envelope| !envelope.key.is_wake_up()) {
             let hash = &mut hashes[envelope.to.index()];
             *hash = hash.wrapping_add(fingerprint(envelope));
         }
@@ -157,6 +157,10 @@ impl<'m, M: Model> Sequential<'m, M> {
             self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
             self.ledger.totals.count(&envelope);
             self.apply_effects();
+            if self.real_events_pending == 0 {
+                // It may have been a wake-up.
+                self.ledger.totals.end = now;
+            }
         }
         Ok(Pause::Ended)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::kernel::{
-    Counters, Effects, LazyKey, Quantum, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of,
+    Counters, Effects, LazyKey, STAGES, TRAP, UNFILED, credit_event, packet_event, stage_of,
 };
 use crate::{
     Credit, Envelope, Event, Header, Key, LpId, Model, Moment, Output, PORTS, Portable, Random, Time, Wires,
@@ -73,18 +73,6 @@ pub fn context<'a, M: Model>(
     Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
 }
 
-/// Makes a context that of its LP's event at `key`.
-#[inline(always)]
-pub fn move_to(cx: &mut Context<impl Model>, key: Key) {
-    cx.key = key;
-}
-
-/// The quantum that a context's sends go into.
-#[inline(always)]
-pub fn quantum<'a, M: Model>(cx: &'a mut Context<M>) -> &'a mut Quantum<M::Event> {
-    &mut cx.effects.quantum
-}
-
 impl<M: Model> Context<'_, M> {
     /// The LP at which the event happens.
     #[inline]
@@ -98,10 +86,10 @@ impl<M: Model> Context<'_, M> {
         self.key.time()
     }
 
-    /// The LP that sent the event. A [batch](crate::Visitor::on_batch) has none.
+    /// The LP that sent the event. A call of [`Advance`](crate::Advance) has none.
     #[inline(always)]
     pub fn sender(&self) -> LpId {
-        assert!(self.effects.departures.is_none(), "a batch has no sender: ask `Model::far_end`");
+        assert!(self.effects.departures.is_none(), "`advance` has no sender: ask `Model::far_end`");
         self.key.sender(self.model)
     }
 
@@ -179,6 +167,39 @@ impl<M: Model> Context<'_, M> {
         }
         let is_routine = quantum.is_routine_at(time);
         self.post((self.me, stage_of(self.model, self.me)), delay, || event, is_routine);
+    }
+
+    /// Has the handler called with `event` at a later `time`, at which the LP has work of its own to do.
+    ///
+    /// Such a *wake-up* keeps the run going, but is not counted and is no part of the digest. An LP that is being
+    /// [advanced](crate::Advance) past that time gets none, and which others it gets depends on how its calls were split. So one
+    /// that finds nothing due must change nothing. And once an LP has asked for one, it must have work at that time or
+    /// later, or else ask for a later one however it is run: the last of all ends the run.
+    #[inline(always)]
+    pub fn wake_at(&mut self, time: Time, event: M::Event) {
+        assert!(time > self.now(), "a wake-up must be later than the event that asks for it");
+        if time < self.effects.advancing_until {
+            return;
+        }
+        let envelope = Envelope { key: self.key.wake_up(time, self.me), to: self.me, event };
+        let quantum = &mut self.effects.quantum;
+        if !quantum.is_routine_at(time) {
+            return self.effects.send(self.key.time(), envelope);
+        }
+        let list = quantum.list_for((self.me, stage_of(self.model, self.me)), time);
+        quantum.buckets.push(select_unpredictable(time < quantum.filed_before, list, UNFILED), || envelope);
+    }
+
+    /// Moves the clock of a call of [`Advance`](crate::Advance) to the time of a packet, or of some work.
+    #[inline(always)]
+    pub fn set_time(&mut self, time: Time) {
+        self.key = self.key.moved_to(time);
+    }
+
+    /// Whether such a call has sent an event that is due before the engine's stretch of time ends.
+    #[inline(always)]
+    pub fn is_interrupted(&self) -> bool {
+        self.effects.is_interrupted
     }
 
     /// What a [hop](Model::hop) is given.

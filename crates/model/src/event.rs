@@ -108,6 +108,8 @@ const NEARLY_MAX_DEPTH: u64 = 4000;
 /// In place of a count, an event on a link has one of these in the top four bits, and its port in the lowest.
 const CREDIT: u64 = 0b1100 << KIND_SHIFT;
 const PACKET: u64 = 0b1101 << KIND_SHIFT;
+/// A wake-up has this there.
+const WAKE_UP: u64 = 0b1110 << KIND_SHIFT;
 const KIND_SHIFT: u32 = COUNT_BITS - 4;
 
 /// An event's place in the order of all events, which no partition can change.
@@ -116,7 +118,7 @@ const KIND_SHIFT: u32 = COUNT_BITS - 4;
 /// by sender, in an order that is shuffled anew at each instant, so that low ids don't always win;
 /// and last by the sender's count of its sends.
 ///
-/// No two events have the same key. The count has room for 2²⁷ sends, and each time that it wraps round, the
+/// No two events have the same key, but for one LP's [wake-ups](crate::Context::wake_at), which seldom do. The count has room for 2²⁷ sends, and each time that it wraps round, the
 /// sender's later events get one more level of depth. The upper half of its range numbers the events that
 /// were [planned](crate::Context::plan), and those that are sent over [wires](crate::Wires).
 ///
@@ -219,10 +221,17 @@ impl Key {
         port ^ (shuffle(time.0) as u16 % PORTS)
     }
 
-    /// Whether it is a routine key of this sender. It then comes before the sender's packets of that time.
+    /// The key of a wake-up that the event at this key asks for. An LP keeps no count of those, since that would depend on
+    /// how it was run.
     #[inline(always)]
-    pub fn is_routine_of(self, sender: LpId) -> bool {
-        Key::is_routine(self.order ^ Key::routine(self.time(), sender, 0).order)
+    pub(crate) fn wake_up(self, time: Time, lp: LpId) -> Key {
+        Key::routine(time, lp, WAKE_UP | u64::from(shuffle(self.time ^ self.order.rotate_left(32))))
+    }
+
+    /// Whether it is that of a [wake-up](crate::Context::wake_at).
+    #[inline(always)]
+    pub const fn is_wake_up(self) -> bool {
+        (self.order ^ WAKE_UP) >> KIND_SHIFT & 0b1111 == 0
     }
 
     #[inline(always)]

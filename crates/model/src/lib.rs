@@ -67,6 +67,7 @@
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
 //! - `tally` and `finish` only add to the statistics, whose values survive that trip too.
 //! - No two packets that are sent over [`Wires`] come to one port at one time, and a [hop](Model::hop) does what the handler would.
+//! - Splitting a call of [`Advance`] changes nothing.
 //! - [`Credits`] stay in their place, and a handler reads them only by their methods that take the context.
 //!
 //! `warpsim run --check-handlers` tests the rest. It builds the model twice, and repeats every `start` and every event
@@ -111,6 +112,7 @@
 // The derive names this crate as a model would.
 extern crate self as warpsim_model;
 
+mod advance;
 mod change;
 mod context;
 mod credits;
@@ -138,6 +140,9 @@ mod tie_order;
 mod units;
 mod wires;
 
+pub use advance::Advance;
+pub use advance::lanes::Lanes;
+pub use advance::packets::{Packet, Packets};
 pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits, Moment};
@@ -164,6 +169,4 @@ pub use table::{Cell, Column, Table, TableId};
 pub use tie_order::TieOrder;
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
-pub use wires::batch::{Batch, Lanes};
-pub use wires::visit::{Visitor, Visits};
 pub use wires::{Header, Hops, PORTS, Wires};

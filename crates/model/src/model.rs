@@ -6,8 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Change, Context, Credits, Divergence, Event, Hops, Impossible, Layers, LpId, Output, Portable,
-    Statistics, Summary, Table, TieOrder, Time, Total, Visits,
+    Advance, Change, Context, Credits, Divergence, Event, Hops, Impossible, Layers, LpId, Output, Portable,
+    Statistics, Summary, Table, TieOrder, Time, Total,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -82,16 +82,12 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn hop(&self, _hops: impl Hops<Self>) {}
 
-    /// For speed only: whether the model would rather have [visits](Self::visit) than hops.
+    /// For speed only: what [advances](Advance) its LPs through many packets at a time, in place of hops. The engine asks for
+    /// a new one for each stretch of time.
     #[inline]
-    fn has_visits(&self) -> bool {
-        false
+    fn advancer(&self) -> Option<impl Advance<Self>> {
+        None::<std::convert::Infallible>
     }
-
-    /// For speed only: gives `visits` a [visitor](crate::Visitor) for [switches](Self::is_switch), or
-    /// for the other LPs. A model that [has visits](Self::has_visits) must do so.
-    #[inline]
-    fn visit(&self, _are_switches: bool, _visits: impl Visits<Self>) {}
 
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
     /// so the LP may not be ready for it yet, and this must not panic then.

@@ -4,9 +4,6 @@
 //! its sender's events, so the engine holds it in [far fewer bytes](crate::kernel::Narrow), and what one port
 //! sends does not change the order of what another does.
 
-pub(crate) mod batch;
-pub(crate) mod visit;
-
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 

@@ -66,6 +66,8 @@ impl<M: Model> Turn<'_, M> {
         self.roll_all_back(last.next());
         self.commit_before(last.next());
         assert!(self.block.history.is_empty(), "the run ended with events uncommitted");
+        // That may have been a wake-up.
+        self.worker.ledger.totals.end = self.worker.ledger.totals.end.max(last.time());
         let states = self.block.ids.clone().zip(self.block.lps.iter().map(|lp| &lp.process.state));
         self.worker.ledger.finish(self.model, states.filter(|&(id, _)| id >= first), last.time());
     }

@@ -339,10 +339,10 @@ impl<M: Model> Workspace<M> {
 /// A failure that no rollback can undo.
 type Bug = Result<Box<Diagnostic>, FastPathFailure>;
 
-/// A hop or a visit has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
+/// A hop, or a call that advances an LP, has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
 /// run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a hop or a visit failed by {0}")]
+#[error("a hop or an `advance` failed by {0}")]
 pub struct FastPathFailure(pub Time);
 
 /// A block in the hands of a worker.

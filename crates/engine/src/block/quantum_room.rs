@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
+use warpsim_model::kernel::{Contents, Envelope, Key};
 
 use super::calendar::sorting::Sorter;
+use super::quantum::Turns;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.
@@ -20,7 +21,7 @@ pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
     pub due: Contents<E>,
     pub sorter: Sorter,
-    pub itinerary: Itinerary,
+    pub turns: Turns,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -31,8 +32,8 @@ pub(super) struct QuantumRoom<E> {
 
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
-        let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
-        Self { due, sorter, itinerary, notes, late, unusual, staying }
+        let (due, sorter, turns, notes, late, unusual, staying) = Default::default();
+        Self { due, sorter, turns, notes, late, unusual, staying }
     }
 }
 

@@ -27,7 +27,7 @@ impl<M: Model> Turn<'_, M> {
             block.unconfirmed.add(&envelope, sends.iter());
             block.calendar.push(&envelope);
             undone += 1;
-            activity.rolled_back += u64::from(status != Status::Deferred);
+            activity.rolled_back += u64::from(status != Status::Deferred && !envelope.key.is_wake_up());
             if status == Status::Failed {
                 block.suspended.remove(&(envelope.key, id));
                 activity.woken_by_straggler += u64::from(cause == Cause::Straggler);

@@ -101,7 +101,7 @@ impl<M: Model> Turn<'_, M> {
         let upcoming = block.calendar.upcoming();
         let ahead = |places: usize| upcoming.get(upcoming.len().wrapping_sub(places + 1));
         fetch_ahead(self.model, ahead, &block.lps, block.ids.start);
-        activity.processed += 1;
+        activity.processed += u64::from(!envelope.key.is_wake_up());
         effects.keeps_observations = certainty == Certainty::Speculative;
         let output = if effects.keeps_observations { discarded } else { &mut ledger.output };
         let (index, call) = (block.index(envelope.to), &mut Call { model: self.model, effects, output });

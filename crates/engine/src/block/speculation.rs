@@ -85,7 +85,8 @@ impl<M: Model> Turn<'_, M> {
             return None;
         }
         // Of two events with one key, one was sent on a wrong guess. They would undo each other until it is cancelled.
-        if envelope.key.is_on_link()
+        // Two wake-ups may both be right, and the second then waits until it is safe.
+        if (envelope.key.is_on_link() || envelope.key.is_wake_up())
             && block.history.has_step_at(&block.lps[block.index(envelope.to)], envelope.key)
         {
             block.calendar.push(&envelope);
@@ -113,7 +114,7 @@ impl<M: Model> Turn<'_, M> {
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
         self.worker.work += work;
         block.saving_debt += block.quota.debt_for_saving(work);
-        self.worker.activity.speculated += u64::from(!self.plan.is_certain);
+        self.worker.activity.speculated += u64::from(!self.plan.is_certain && !envelope.key.is_wake_up());
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
@@ -151,12 +152,16 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Rids an LP of its history before a safe event: what came later is undone, and the rest is final.
-    /// Returns false if the LP is suspended, and has kept the event.
+    /// Returns false if the LP is suspended, and has kept the event, or if that is a wake-up which it has had.
     #[inline(never)]
     pub(super) fn settle(&mut self, envelope: Envelope<M::Event>) -> Result<bool, Malformed> {
         // A second copy would undo the first, for which no state may have been saved.
         if self.block.history.has_step_at(&self.block.lps[self.block.index(envelope.to)], envelope.key) {
-            return Err(Malformed::Repeated(envelope.key));
+            return if envelope.key.is_wake_up() {
+                Ok(false)
+            } else {
+                Err(Malformed::Repeated(envelope.key))
+            };
         }
         let may_run = self.check_straggler(envelope);
         if may_run {

@@ -1,4 +1,4 @@
-//! Checks visits, batches, routes and narrow packets, which only a worker has: one worker runs the scenario again, and must
+//! Checks `advance`, routes and narrow packets, which only a worker has: one worker runs the scenario again, and must
 //! come to what the reference does.
 
 use warpsim_model::{Impossible, LpId, Model, Time, impossible};
@@ -27,12 +27,15 @@ struct Standing {
 /// For a run that the reference has taken to this `end` without a failure.
 pub(super) fn check<M: Model>(model: &M, end: End) -> Result<(), Box<Diagnostic>> {
     let usual = Options { optimism: Optimism::None, ..Options::default() };
-    // Calendars that are never tuned stage every quantum, so that each event is in a visit.
-    let tuning = Tuning { least_visited: 1, census: usize::MAX, first_bucket: Time::MAX, ..usual.tuning };
-    let all_options = [model.has_visits().then(|| Options { tuning, ..usual.clone() }), Some(usual)];
+    // Calendars that are never tuned stage every quantum, so that each packet is advanced through.
+    let staged = [true, false].map(|splits_calls| {
+        let tuning = Tuning { splits_calls, census: usize::MAX, first_bucket: Time::MAX, ..usual.tuning };
+        model.advancer().map(|_| Options { tuning, ..usual.clone() })
+    });
+    let all_options = Vec::from_iter(staged.into_iter().flatten().chain([usual]));
     for until in [Some(end.time), (!end.is_partial).then_some(Time::MAX)].into_iter().flatten() {
         let expected = by_reference(model, until);
-        for options in all_options.iter().flatten() {
+        for options in &all_options {
             if !agree(&by_worker(model, options, until), &expected) {
                 return Err(blame(model, options, until.min(end.time + Time(1))).into());
             }
@@ -75,7 +78,7 @@ fn reason(is_header: bool) -> Impossible {
     }
     impossible!(
         "a parallel run fails, or differs from `--sequential` in this LP's state, in what it is sent or in what is \
-         observed. `Model::visit`, its batches and `Model::hop` must do just what the handler does, and a hop's `route` \
+         observed. `Advance` and `Model::hop` must do just what the handler does, however a call is split, and a hop's `route` \
          must not depend on anything that an event can change"
     )
 }

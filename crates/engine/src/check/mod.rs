@@ -2,7 +2,7 @@
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
 //! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which
-//! other workers can't reach, credits that can't be counted early, a hop or a visit that is not the handler's, statistics that depend on the order of events, and
+//! other workers can't reach, credits that can't be counted early, a hop or an `advance` that is not the handler's, statistics that depend on the order of events, and
 //! a model that changes during the run or is not built alike each time or in each process.
 
 mod behaviour;
@@ -138,7 +138,7 @@ impl<'m, M: Model> Checker<'m, M> {
             statistics.map_or(Ok(()), |saved| isolation.note(Occasion::Conclude(end), saved))?;
             isolation.conclude()
         })?;
-        if self.model.has_visits() || self.on_links.are_used {
+        if self.model.advancer().is_some() || self.on_links.are_used {
             fast_paths::check(self.model, end).map_err(Failure::Handler)?;
         }
         Ok(if end.is_partial { Pause::Reached } else { Pause::Ended })

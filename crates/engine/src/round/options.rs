@@ -77,8 +77,8 @@ pub struct Tuning {
     pub safe_stretch: usize,
     /// How much work of any kind to do in one step at least, if there is that much.
     pub least_step: usize,
-    /// A stage of a quantum has visits if it has so many events. With fewer, most visits would have only one.
-    pub least_visited: usize,
+    /// Whether each call that [advances](warpsim_model::Advance) an LP is split at random, to check that this changes nothing.
+    pub splits_calls: bool,
     /// The most speculative work that a worker's own blocks do in one round.
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
@@ -120,7 +120,7 @@ impl Default for Tuning {
             cache: 256 << 10,
             safe_stretch: 16_384,
             least_step: 64,
-            least_visited: 32,
+            splits_calls: false,
             speculation: 4096,
             solo_round: 48,
             thin_round: 80,

@@ -1,12 +1,12 @@
 //! A model in safe Rust gives the sequential result, or is named by the check mode.
 
+mod advance;
 mod credits;
 mod finishing;
 mod host;
 mod losses;
 mod planning;
 mod sharing;
-mod visits;
 mod wires;
 
 use warpsim_engine::Diagnostic;

@@ -68,8 +68,8 @@ pub enum Situation {
     LongWindowOfHosts,
     Resume,
     // Only the seeds that have extras reach the rest.
-    Visit,
-    Batch,
+    Advance,
+    Lanes,
     /// A packet and a credit were sent with keys that others had.
     ReusedKey,
     FailedFastPath,
@@ -119,8 +119,8 @@ impl Coverage {
         self.note(Situation::RecalledCredit, witness.recalled);
         self.note(Situation::FailureWithCreditsCountedEarly, witness.failed_ahead);
         self.note(Situation::Hop, witness.hopped);
-        self.note(Situation::Visit, witness.visited);
-        self.note(Situation::Batch, witness.batched);
+        self.note(Situation::Advance, witness.advanced);
+        self.note(Situation::Lanes, witness.dealt);
         self.note(Situation::ReusedKey, witness.reused_key);
     }
 

@@ -13,9 +13,9 @@ pub const SEEDS: Range<u64> = 1 << 38..1 << 39;
 pub struct Extras {
     pub has_hops: bool,
     pub counts_credits: bool,
-    pub has_visits: bool,
-    pub takes_batches: bool,
-    pub takes_alarms: bool,
+    pub advances: bool,
+    pub deals: bool,
+    pub has_chores: bool,
     pub has_layers: bool,
     /// Whether a client that misses an acknowledgement, as it does only on a wrong guess, sends a packet or a credit with a
     /// key that another has.
@@ -33,16 +33,16 @@ pub enum Flaw {
     Lookahead,
     // The handler does not share these, so they change no result.
     Hop,
-    Select,
+    Advance,
     OnPacket,
-    OnAlarm,
-    OnBatch,
-    EndOfVisits,
+    OnChore,
+    InLane,
+    EndOfTurns,
 }
 
 const OF_DESIGNS: [Flaw; 4] = [Flaw::Start, Flaw::Tally, Flaw::Finish, Flaw::Lookahead];
 const OF_FAST_PATHS: [Flaw; 6] =
-    [Flaw::Hop, Flaw::Select, Flaw::OnPacket, Flaw::OnAlarm, Flaw::OnBatch, Flaw::EndOfVisits];
+    [Flaw::Hop, Flaw::Advance, Flaw::OnPacket, Flaw::OnChore, Flaw::InLane, Flaw::EndOfTurns];
 
 impl Extras {
     pub fn random(seed: u64) -> Self {
@@ -54,9 +54,9 @@ impl Extras {
         Self {
             has_hops: random.chance(0.5),
             counts_credits: random.chance(0.7),
-            has_visits: random.chance(0.7),
-            takes_batches: random.chance(0.7),
-            takes_alarms: random.chance(0.5),
+            advances: random.chance(0.7),
+            deals: random.chance(0.7),
+            has_chores: random.chance(0.5),
             // Only the check mode holds an event that really happens to the layers.
             has_layers: random.chance(0.25) && flaw != Flaw::Lookahead,
             reuses_keys: random.chance(0.5),

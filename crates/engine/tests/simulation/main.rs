@@ -71,7 +71,7 @@ fn no_optional_method_and_no_key_that_is_reused_on_a_wrong_guess_changes_how_a_r
         println!("{coverage}");
         assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");
         if seeds >= DEFAULT_SEEDS {
-            coverage.assert_complete(Situation::Visit..=Situation::FailedFinish);
+            coverage.assert_complete(Situation::Advance..=Situation::FailedFinish);
         }
     }
 }

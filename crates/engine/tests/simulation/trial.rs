@@ -109,7 +109,7 @@ impl Trial {
         }
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
         if has_extras {
-            setup.options.tuning.least_visited = self.random.size(3);
+            setup.options.tuning.splits_calls = self.random.size(3) == 1;
         }
         if is_cautious {
             (setup.options.optimism, setup.options.is_cautious) = (Optimism::None, true);

@@ -10,8 +10,11 @@ use crate::{Envelope, Impossible, Key, LpId, Model, Portable, Random, Time};
 pub struct Effects<M: Model> {
     /// The events that it sent, in order, but for those that went straight into the lanes of a [`Quantum`].
     pub sends: Vec<Envelope<M::Event>>,
-    /// In a [batch](crate::Batch), which is many events at once: when each of those was sent.
+    /// While the engine [advances](crate::Advance) LPs: the end of their stretch of time, and otherwise zero.
+    pub advancing_until: Time,
+    /// In such a call, which is many events at once: when each of the `sends` was made, and whether any is due before that end.
     pub departures: Option<Vec<Time>>,
+    pub is_interrupted: bool,
     /// What it observed, in order, if that is to be kept.
     pub observations: Vec<M::Observation>,
     /// Whether observations are kept, besides being tallied at once.
@@ -27,7 +30,9 @@ impl<M: Model> Effects<M> {
         let (sends, observations) = (Vec::new(), Vec::new());
         Self {
             sends,
+            advancing_until: Time::ZERO,
             departures: None,
+            is_interrupted: false,
             observations,
             keeps_observations: false,
             quantum: Quantum::default(),
@@ -42,6 +47,7 @@ impl<M: Model> Effects<M> {
         self.sends.push(envelope);
         if let Some(departures) = &mut self.departures {
             departures.push(now);
+            self.is_interrupted |= envelope.key.time() < self.advancing_until;
         }
     }
 

@@ -5,7 +5,6 @@
 mod buckets;
 mod early;
 mod effects;
-mod itinerary;
 mod lists;
 mod narrow;
 mod places;
@@ -17,7 +16,6 @@ mod stubs;
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
-pub use itinerary::{Itinerary, Thread};
 pub(crate) use lists::{TRAP, UNFILED};
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
 pub(crate) use narrow::{LazyKey, packet_event};
@@ -26,9 +24,10 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
-pub(crate) use stubs::sort_few;
+pub(crate) use stubs::{sort as sort_stubs, sort_few};
 
-pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
+pub use crate::advance::packets::{PacketRoom, packets};
+pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};

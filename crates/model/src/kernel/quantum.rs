@@ -7,8 +7,8 @@
 use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
-use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, copy_fresh, list_of};
-use crate::{Envelope, Key, Link, LpId, Time};
+use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
+use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
 /// for a link of this class, which leads from a [switch](crate::Model::is_switch) to another kind of LP in its segment.
@@ -116,14 +116,6 @@ impl<E: Copy> Quantum<E> {
     pub fn refuse_alarms(&mut self) -> Option<Envelope<u32>> {
         self.alarms_before = Time::ZERO;
         self.alarm.take()
-    }
-
-    /// Takes the alarm, if one is set that comes before `key`.
-    #[inline(always)]
-    pub fn take_alarm_before(&mut self, key: Key) -> Option<Envelope<u32>> {
-        let alarm = self.alarm.as_ref().map(copy_fresh).filter(|alarm| alarm.key < key)?;
-        self.alarm = None;
-        Some(alarm)
     }
 
     /// Whether a send over this link is routine.

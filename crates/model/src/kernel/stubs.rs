@@ -18,7 +18,7 @@ impl Stub {
 
     /// It has no turn yet.
     #[inline(always)]
-    pub(crate) fn new(arrival: &Arrival, place: u32, base: Time) -> Self {
+    pub fn new(arrival: &Arrival, place: u32, base: Time) -> Self {
         Self(arrival.address().since(base).0 << TIME_SHIFT | u64::from(place))
     }
 
@@ -41,50 +41,46 @@ impl Stub {
     }
 }
 
-/// Gives some `stubs` their turns, and returns them in order. Their bucket has this `length`, from `base` on.
+/// Gives some `stubs` their turns, and puts them in order. Their bucket has this `length`, from `base` on.
 #[inline(never)]
-pub(super) fn sort<'a>(
+pub(crate) fn sort(
     stubs: &mut [Stub],
-    room: &'a mut [Stub],
+    room: &mut Vec<Stub>,
     arrivals: &[Arrival],
     [base, length]: [Time; 2],
-) -> &'a [Stub] {
+) {
     let with_turn = |stub: Stub| stub.with_turn(&arrivals[stub.place() as usize], base);
+    if stubs.len() <= FEW {
+        stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
+        return sort_few(stubs);
+    }
+    room.resize(room.len().max(stubs.len()), Stub::default());
     let sorted = match stubs.len() {
-        ..=FEW => {
-            stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
-            return sort_few(stubs, room);
-        }
-        count if count <= 160 => by_digits::<{ 1 << 5 }>(stubs, room, length, with_turn),
+        ..=160 => by_digits::<{ 1 << 5 }>(stubs, room, length, with_turn),
         _ => by_digits::<{ 1 << 7 }>(stubs, room, length, with_turn),
     };
     finish(sorted);
-    sorted
+    stubs.copy_from_slice(sorted);
 }
 
 /// Sorts stubs that have their turns, and are usually few.
 #[inline(never)]
-pub(crate) fn sort_few<'a>(stubs: &[Stub], room: &'a mut [Stub]) -> &'a [Stub] {
-    let room = &mut room[..stubs.len()];
+pub(crate) fn sort_few(stubs: &mut [Stub]) {
     macro_rules! by_length {
         ($($length:literal)*) => {
             match stubs.len() {
-                $($length => by_swapping::<$length>(stubs, room),)*
-                ..=FEW => by_counting(stubs, room),
-                _ => {
-                    room.copy_from_slice(stubs);
-                    room.sort_unstable();
-                }
+                $($length => by_swapping::<$length>(stubs),)*
+                ..=FEW => by_counting(stubs),
+                _ => stubs.sort_unstable(),
             }
         };
     }
-    by_length!(1 2 3 4 5 6 7 8);
-    room
+    by_length!(2 3 4 5 6 7 8);
 }
 
 /// Swaps neighbours in turn, in registers and with no branches.
 #[inline(always)]
-fn by_swapping<const LENGTH: usize>(stubs: &[Stub], room: &mut [Stub]) {
+fn by_swapping<const LENGTH: usize>(stubs: &mut [Stub]) {
     let mut words: [u64; LENGTH] = std::array::from_fn(|nth| stubs[nth].0);
     for pass in 0..LENGTH {
         for nth in 1..LENGTH {
@@ -94,15 +90,17 @@ fn by_swapping<const LENGTH: usize>(stubs: &[Stub], room: &mut [Stub]) {
             }
         }
     }
-    room.copy_from_slice(&words.map(Stub));
+    stubs.copy_from_slice(&words.map(Stub));
 }
 
 /// Puts each stub after as many as are lower.
 #[inline(always)]
-fn by_counting(stubs: &[Stub], room: &mut [Stub]) {
-    for &stub in stubs {
+fn by_counting(stubs: &mut [Stub]) {
+    let room = &mut [Stub::default(); FEW][..stubs.len()];
+    for &stub in &*stubs {
         room[stubs.iter().filter(|&&other| other < stub).count()] = stub;
     }
+    stubs.copy_from_slice(room);
 }
 
 /// Sorts them nearly: by the top two digits of their times, and then by the lowest of their turns.

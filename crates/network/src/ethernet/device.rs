@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time};
 
+use super::advance::NOTHING_DUE;
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
 use super::nic::link_layer::Ethernet;
@@ -35,16 +36,18 @@ impl AnyDevice for Device {
     type Packet = Frame;
 
     fn start(node: Node, network: &Network, cx: &mut Context) -> Self {
-        match node {
+        let mut device = match node {
             Node::Router(id) => Self::Switch(Switch::start(id, network, cx)),
             Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, Ethernet, network, cx)),
-        }
+        };
+        device.do_what_is_due(network, cx).expect("a device's first work can't fail");
+        device.ask_for_wake_ups(NOTHING_DUE, cx);
+        device
     }
 
     #[inline(always)]
     fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match self {
-            Self::Switch(switch) if network.recording.buffers => switch.handle_and_record(event, network, cx),
             Self::Switch(switch) => switch.handle(event, network, cx),
             Self::Endpoint(endpoint) => endpoint.handle(event, network, cx),
         }
@@ -86,11 +89,11 @@ impl AnyDevice for Device {
     }
 
     fn lend_link(&mut self, port: PortId, stretch: Stretch, network: &Network, cx: &mut Context) -> Loan<'_> {
-        self.caught_up(port, network, cx).lend(stretch.bytes, network, cx)
+        self.ports_mut()[port.index()].lend(stretch.bytes, network, cx)
     }
 
-    fn link_free_at(&mut self, port: PortId, network: &Network, cx: &mut Context) -> Time {
-        self.caught_up(port, network, cx).free_at
+    fn link_free_at(&mut self, port: PortId, _: &Network, _: &mut Context) -> Time {
+        self.ports_mut()[port.index()].free_at
     }
 
     fn endpoint(&self) -> Option<EndpointId> {
@@ -102,19 +105,15 @@ impl AnyDevice for Device {
     }
 
     fn refit_ports(&mut self, network: &Network) -> Vec<Booking> {
-        let ports = match self {
-            Self::Switch(switch) => switch.ports_mut(),
-            Self::Endpoint(endpoint) => &mut endpoint.sender.ports,
-        };
-        ports.iter_mut().filter_map(|port| port.refit(network)).collect()
+        self.ports_mut().iter_mut().filter_map(|port| port.refit(network)).collect()
     }
 }
 
 impl Device {
-    fn caught_up(&mut self, port: PortId, network: &Network, cx: &mut Context) -> &mut Port {
+    fn ports_mut(&mut self) -> &mut [Port] {
         match self {
-            Self::Switch(switch) => switch.caught_up(port, network, cx),
-            Self::Endpoint(endpoint) => &mut endpoint.sender.ports[port.index()],
+            Self::Switch(switch) => switch.ports_mut(),
+            Self::Endpoint(endpoint) => &mut endpoint.sender.ports,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! They take the place of credit routers and their endpoints, and share the topologies, routing rules, traffic, hellos
 //! and faults with those.
 
+pub mod advance;
 pub mod design;
 pub mod device;
 pub mod frame;
@@ -19,7 +20,6 @@ pub mod switch;
 mod telemetry;
 pub mod transit;
 pub mod transport_header;
-pub mod visits;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

@@ -42,9 +42,7 @@ pub struct Port {
     /// A bit for each class that has data waiting, and for each that the neighbour has paused.
     pub backlogged: u8,
     pub paused: u8,
-    /// Whether a wake-up of its own is on its way, and whether its switch's sweeps serve it.
-    pub is_waking: bool,
-    pub is_swept: bool,
+    unused: [u8; 2],
     site: Site,
 }
 
@@ -112,6 +110,17 @@ impl Port {
         !self.fragile && self.peer_port.0 < PORTS
     }
 
+    /// Whether a frame with no extension can take that lane, if it arrives at all.
+    pub fn has_narrow_lane(&self, network: &Network) -> bool {
+        self.peer_port.0 < PORTS && self.usual(network).ack.flight > Time::ZERO
+    }
+
+    /// When the next data packet that waits begins to leave, unless something else is booked or paused before then.
+    #[inline(always)]
+    pub fn departure(&self) -> Option<Time> {
+        (self.backlogged & !self.paused != 0).then_some(self.free_at)
+    }
+
     #[inline(always)]
     pub fn is_paused(&self, class: u8) -> bool {
         self.paused >> class & 1 == 1
@@ -147,7 +156,7 @@ impl Port {
         self.send_data_from::<false>(self.free_at.max(cx.now()), frame, self.usual(network), network, cx);
     }
 
-    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack). If it
+    /// Gives it a free stretch from `start` on. If it
     /// `IS_PLAIN`, so are the [port](Self::is_plain) and the [frame](Frame::is_plain).
     #[inline(always)]
     pub fn send_data_from<const IS_PLAIN: bool>(
@@ -306,12 +315,6 @@ impl Port {
         self.any_transit(bytes, network)
     }
 
-    /// The [slack](Transit::slack) of a data packet.
-    #[inline(always)]
-    pub fn slack(&self, bytes: u32, network: &Network) -> Time {
-        self.transit(bytes, &self.usual(network).full, network).slack
-    }
-
     #[inline(always)]
     fn book(&mut self, start: Time, Transit { bytes, length, .. }: Transit, network: &Network) {
         let was_free_at = self.free_at;
@@ -375,11 +378,7 @@ impl Port {
 
     /// The bytes that it sent within the measuring window and before `until`.
     pub fn measured_bytes(&self, until: Time, network: &Network) -> u64 {
-        let window = network.recording.window;
-        // A run that is stopped may catch a packet that has begun to leave, and is not booked yet.
-        let unbooked =
-            self.next_class().map_or(Time::ZERO, |_| until.saturating_sub(self.free_at.max(window.from())));
-        self.meter.measured_bytes(self, until, network) + network.links[self.link].bytes_in(unbooked)
+        self.meter.measured_bytes(self, until, network)
     }
 
     /// Drops a frame for which its queue has no room.

@@ -31,8 +31,6 @@ pub enum Signal {
     Pause { port: PortId, class: u8 },
     /// It has room again.
     Resume { port: PortId, class: u8 },
-    /// A switch must send the packets that have begun to leave it.
-    Sweep,
     /// A connection's oldest unanswered packet may be overdue.
     Timeout(Handle),
     /// A connection's congestion control lets its next packet go.
@@ -52,29 +50,12 @@ pub enum Signal {
     EndOfGrants { source: EndpointId, first: u32 },
 }
 
-/// The number of a sweep's alarm. Those below are ports' wake-ups.
-const SWEEP: u32 = 1 << u16::BITS;
-
-impl warpsim_model::Event for Signal {
-    #[inline(always)]
-    fn as_alarm(&self) -> Option<u32> {
-        matches!(self, Self::Sweep).then_some(SWEEP)
-    }
-
-    #[inline(always)]
-    fn from_alarm(number: u32) -> Option<Self> {
-        (number == SWEEP).then_some(Self::Sweep)
-    }
-}
+impl warpsim_model::Event for Signal {}
 
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
-            Self::Sweep
-            | Self::Pace { .. }
-            | Self::NextGrant { .. }
-            | Self::AckDue { .. }
-            | Self::EndOfGrants { .. } => 3,
+            Self::Pace { .. } | Self::NextGrant { .. } | Self::AckDue { .. } | Self::EndOfGrants { .. } => 3,
             Self::Timeout { .. } => 6,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,

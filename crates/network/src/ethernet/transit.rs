@@ -12,9 +12,6 @@ pub struct Transit {
     pub bytes: u32,
     /// For how long it keeps the link.
     pub length: Time,
-    /// How much of that the far end waits for. Its event can be sent that long after its first bit has left, and still take
-    /// the link's latency and a switch's delay, as the lookahead needs.
-    pub slack: Time,
     /// From its first bit's leaving to its event.
     pub flight: Time,
 }
@@ -56,15 +53,12 @@ impl Transits {
     #[inline(always)]
     pub fn of(&self, bytes: u32, link: &Link, to_switch: bool) -> Transit {
         let length = link.time_for(bytes);
-        let slack = if self.cuts_through && to_switch { Time::ZERO } else { length };
         // A packet's time and a scenario's delays are far too short to overflow.
-        let rest = link.latency.0 + u64::from(to_switch) * link.delay.0;
-        // With no latency, a frame's place in its instant would depend on whether it is sent at the last moment.
+        let awaited = if self.cuts_through && to_switch { 0 } else { length.0 };
         Transit {
             bytes,
             length,
-            slack: if rest > 0 { slack } else { Time::ZERO },
-            flight: Time(slack.0 + rest),
+            flight: Time(awaited + link.latency.0 + u64::from(to_switch) * link.delay.0),
         }
     }
 

@@ -58,7 +58,7 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
     }
 }
 
-/// Counts a data packet that is dropped at `time`. An Ethernet port may learn of that a little late.
+/// Counts a data packet that is dropped at `time`.
 pub fn count_drop(packet: Transmission, time: Time, site: DropSite, cx: &mut Context<impl AnyNetwork>) {
     let now = cx.now();
     cx.observe(Observation::Dropped(time.max(now)));

@@ -132,6 +132,9 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait.
     /// Default: as many headers as are the size of that packet, so that a flood's trimmed headers take half a link at most.
     pub control_weight: Option<u64>,
+    /// For `ethernet`: the shares of an output that priority classes get while they all wait, by `class` and the lowest first.
+    /// Each is from 1 to 1,000. Default: a higher class always goes first.
+    pub class_weights: Option<Vec<u64>>,
     /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra

@@ -38,7 +38,7 @@ pub enum Failure {
         /// What to tell the user, if speculation is not to blame.
         why: String,
     },
-    /// A hop or a visit failed, no later than this time. Only the model's handler can tell whether the design is at fault.
+    /// A hop or an `advance` failed, no later than this time. Only the model's handler can tell whether the design is at fault.
     FastPath(Time),
     /// One that every epoch would meet.
     Fatal(String),

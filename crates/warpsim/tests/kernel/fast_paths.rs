@@ -1,10 +1,10 @@
-//! Whatever goes wrong in a hop or a batch, a run ends as the sequential one does.
+//! Whatever goes wrong in a hop or a call of `advance`, a run ends as the sequential one does.
 
 use crate::habits::assert_named;
 use crate::program::Program;
 
 #[test]
-fn a_bug_in_a_hop_or_at_an_lp_that_takes_batches_has_the_sequential_diagnostic() {
+fn a_bug_in_a_hop_or_at_an_lp_that_is_advanced_has_the_sequential_diagnostic() {
     for flaw in ["bad-packet", "bad-alarm", "breaks-lookahead"] {
         for ring in [true, false].map(|hops| Program::ring(flaw, hops)) {
             let expected = ring.run("--sequential").json("diagnostic.json");
@@ -14,7 +14,7 @@ fn a_bug_in_a_hop_or_at_an_lp_that_takes_batches_has_the_sequential_diagnostic()
 }
 
 #[test]
-fn a_hop_or_a_batch_that_fails_where_the_handler_does_not_changes_no_result() {
+fn a_hop_or_an_advance_that_fails_where_the_handler_does_not_changes_no_result() {
     for ring in [true, false].map(|hops| Program::ring("fails-only-when-fast", hops)) {
         let run = ring.start("--workers 1").finish();
         assert!(run.stderr.contains("run again with care"), "{}", run.stderr);
@@ -24,7 +24,7 @@ fn a_hop_or_a_batch_that_fails_where_the_handler_does_not_changes_no_result() {
 }
 
 #[test]
-fn an_endless_loop_in_a_hop_or_a_batch_is_named_with_its_event() {
+fn an_endless_loop_in_a_hop_or_an_advance_is_named_with_its_event() {
     for ring in [true, false].map(|hops| Program::ring("loops", hops)) {
         let run = ring.run("--workers 1 --handler-limit 300ms");
         assert_named(&run, &["the handler of LP 1 at 733ns", "endless loop"]);

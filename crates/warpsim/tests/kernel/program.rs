@@ -59,7 +59,7 @@ impl Program {
         Self { path, scenario: "tests/fixtures/habits.toml".into(), flags: format!("--set habit={habit}") }
     }
 
-    /// The one that has `hops`, or else batches.
+    /// The one that has `hops`, or else is advanced.
     pub fn ring(flaw: &str, hops: bool) -> Self {
         let path = Path::new(WARPSIM).with_file_name("examples/ring");
         Self {

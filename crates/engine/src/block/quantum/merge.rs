@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use warpsim_model::kernel::{Itinerary, Key, copy_fresh};
-use warpsim_model::{Impossible, LpId, Model, Time};
+use warpsim_model::kernel::{Key, copy_fresh};
+use warpsim_model::{Impossible, LpId, Model};
 
 use super::hops::Streak;
 use super::run::{Run, Running};
@@ -11,21 +11,14 @@ use crate::Totals;
 use crate::block::calendar::sorting::Ticket;
 use crate::current_event::CurrentEvent;
 use crate::ledger::Counting;
-use crate::panics::{catch, catch_in_loop};
+use crate::panics::catch_in_loop;
 
 impl<M: Model> Run<'_, M> {
-    /// Runs the events that have the tickets, and the late ones that come among them and after them. If there are
-    /// [`visits`](super::visits), there are no tickets.
+    /// Runs the events that have the tickets, and the late ones that come among them and after them.
     #[inline]
-    pub fn run(&mut self, visits: Option<(&mut Itinerary, usize, Time)>) {
+    pub fn run(&mut self) {
         if !self.arrivals.is_empty() {
             self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
-        }
-        if let Some((itinerary, stage, length)) = visits {
-            if catch("a visit", || self.run_visits(itinerary, stage, length)).flatten().is_err() {
-                self.abandon();
-            }
-            return;
         }
         loop {
             match (catch_in_loop(|| self.run_rest()), self.running) {

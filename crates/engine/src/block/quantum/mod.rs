@@ -8,19 +8,20 @@
 //! 2. Those are put in [order].
 //! 3. One tight loop [runs](merge) them. Their sends go [straight into](warpsim_model::kernel::Quantum) the calendar. The
 //!    few that are due within the quantum are *late*, and are merged in from a heap. One alarm at a time needs none.
-//!    A model may have a tighter loop of its own, for [hops] or for [visits].
+//!    A model may have a tighter loop of its own for [hops], or may [advance] each LP through the whole quantum.
 //! 4. What was sent to other blocks is put in the mail.
 //!
 //! Nothing here is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
 
+mod advance;
 mod credits;
 mod fetching;
 mod hops;
 mod merge;
 mod order;
 mod run;
-mod visits;
 
+pub(super) use advance::Turns;
 use order::Order;
 use run::{Run, Running};
 use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub};
@@ -38,6 +39,8 @@ const BUSY: usize = 96;
 /// What was warmed up stays so only if the LPs, and so many bytes for each event of a turn, come to no more than this.
 const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
+/// A wake-up stands for the work of about so many events.
+const WAKE_UP_WORK: usize = 2;
 
 impl<M: Model> Turn<'_, M> {
     /// Begins a turn: warms up the LPs of each stage that was busy in the last.
@@ -45,11 +48,11 @@ impl<M: Model> Turn<'_, M> {
         let Block { warmth, lps, calendar, last_cost, .. } = self.block;
         let (places, is_small) =
             (calendar.places(), size_of_val(&lps[..]) as u64 + BYTES_AN_EVENT * *last_cost <= WARM_BYTES);
-        // A visit warms up its own LP.
-        let has_visits = self.model.has_visits() && calendar.is_staged();
+        // An LP that is advanced is fetched just before.
+        let advances = self.model.advancer().is_some() && calendar.is_staged();
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
-            warmth.is_warm = events >= BUSY * count && is_small && !has_visits;
+            warmth.is_warm = events >= BUSY * count && is_small && !advances;
             if warmth.is_warm && count > 0 {
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
@@ -140,15 +143,22 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
-        let QuantumRoom { due, sorter, itinerary, late, unusual, notes, .. } = quantum_room;
+        let QuantumRoom { due, sorter, turns, late, unusual, notes, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let order = Order::new(calendar, stage, events);
-        let (is_fast, least) = (!self.setup.is_cautious, self.setup.tuning.least_visited);
-        let visited_stage =
-            stage.filter(|_| is_fast && self.model.has_visits() && (least..=Stub::PLACES).contains(&events));
-        let tickets = if visited_stage.is_some() { &[] } else { order.sort(due, sorter) };
+        let is_fast = !self.setup.is_cautious;
+        // An instant's work comes before its events, so only whole instants can be advanced through. And a credit that has been
+        // counted early may yet have to happen among the packets.
+        let advancer = self.model.advancer().filter(|_| {
+            is_fast
+                && stage.is_some()
+                && limit == Key::at(limit.time())
+                && events <= Stub::PLACES
+                && effects.quantum.early.refunds.is_empty()
+        });
+        let tickets = if advancer.is_some() { &[] } else { order.sort(due, sorter) };
 
         let mut least_delays = *lookaheads;
         match stage {
@@ -188,16 +198,24 @@ impl<M: Model> Turn<'_, M> {
             recalled: 0,
             bug: None,
         };
-        run.run(visited_stage.map(|stage| (itinerary, stage, spacing.length())));
+        match advancer {
+            Some(advancer) => run.advance(advancer, turns, spacing.length(), self.setup.tuning.splits_calls),
+            None => run.run(),
+        }
         let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();
+        let wake_ups = match self.model.advancer() {
+            Some(_) => due.events.iter().filter(|it| it.key.is_wake_up()).count(),
+            None => 0,
+        };
         let ran = due.events.drain(..).len() + due.arrivals.drain(..).len() + alarms - recalled;
         if bug.is_some() {
             self.worker.activity.suspensions += 1;
             self.block.bug = bug;
         }
-        self.note_safe(ran);
+        self.note_safe(ran - wake_ups);
+        self.worker.work += wake_ups * WAKE_UP_WORK;
         self.dispatch_quantum(weight);
     }
 }

@@ -54,7 +54,7 @@ pub(super) struct Run<'a, M: Model> {
     /// How many alarms have run that had no place.
     pub alarms: usize,
     pub totals: &'a mut Totals,
-    /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
+    /// How many of the events are counted otherwise: credits that were recalled.
     pub recalled: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Bug)>,
@@ -183,9 +183,9 @@ impl<M: Model> Run<'_, M> {
         Ok(())
     }
 
-    /// The same for a batch at an LP, whose sends were made at the times of these `departures`.
+    /// The same for a call that has advanced an LP, whose sends were made at the times of these `departures`.
     #[inline(never)]
-    pub fn attend_to_batch(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
+    pub fn attend_to_advance(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
         self.call.effects.quantum.needs_attention = false;
         for (sent, &time) in self.call.effects.sends.iter().zip(departures) {
             self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
@@ -224,7 +224,7 @@ impl<M: Model> Run<'_, M> {
         self.events.push(envelope);
     }
 
-    /// After a failure in a hop or a visit. The handler might have failed otherwise, or not at all, and no state is kept
+    /// After a failure in a hop, or in advancing an LP. The handler might have failed otherwise, or not at all, and no state is kept
     /// to try it on. So GVT must not pass any of these events.
     #[cold]
     pub fn abandon(&mut self) {

@@ -15,6 +15,7 @@ pub enum Message {
     Fuse { is_maintenance: bool },
     Credit(Credit),
     Packet { port: u16, hops: u8, stamp: u64 },
+    WakeUp,
 }
 
 impl Event for Message {
@@ -28,6 +29,7 @@ impl Event for Message {
             | Self::Alarm(_)
             | Self::Acknowledgement { .. }
             | Self::Credit(_)
+            | Self::WakeUp
             | Self::Packet { .. } => false,
         }
     }

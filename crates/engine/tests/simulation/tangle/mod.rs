@@ -5,8 +5,8 @@
 //! Tokens earn [credit](crate::wallet) for others, any event may spend some, and a purchase that has to wait starts a token when it is paid.
 //! Tokens also send packets over wires, which a switch passes on in a hop unless it is deep in debt.
 
+mod advance;
 mod message;
-mod visitor;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -14,12 +14,12 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Layers, Link, LpId, Model, Output,
-    PORTS, Portable, Random, Segment, TableId, Time, Visits, Wires, ensure, impossible, mix,
+    Advance, Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Layers, Link, LpId, Model,
+    Output, PORTS, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
 };
 
+use self::advance::Advancer;
 use self::message::{Message, Padding, header};
-use self::visitor::Visit;
 use crate::design::Design;
 use crate::dice::Dice;
 use crate::extras::{Extras, Flaw};
@@ -57,9 +57,9 @@ pub struct Witness {
     pub failed_ahead: bool,
     /// A switch took a packet in a hop.
     pub hopped: bool,
-    /// A visitor took a packet by itself, and several in a batch.
-    pub visited: bool,
-    pub batched: bool,
+    /// An LP was advanced through a packet, and through several that it had dealt out.
+    pub advanced: bool,
+    pub dealt: bool,
     pub reused_key: bool,
 }
 
@@ -85,8 +85,8 @@ pub struct Node {
     links: Vec<(Link, Time)>,
     /// How many credits it has numbered.
     numbered: u16,
-    /// How many of its alarms are pending.
-    alarms: u32,
+    /// When each of its [chores](advance) is due.
+    chores: BTreeSet<Time>,
     /// When the packet and the credit that followed its last request arrive.
     slot: Time,
 }
@@ -110,7 +110,37 @@ impl Tangle {
         self.witness.lock().unwrap()
     }
 
-    fn react(&self, node: &mut Node, message: Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn take(
+        &self,
+        node: &mut Node,
+        message: Message,
+        sender: LpId,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Impossible> {
+        if self.pass_on(node, message, node.wallets[0].credits.owed(0, cx).into(), &mut cx.wires()) {
+            return Ok(());
+        }
+        let payload = hash(&message);
+        node.stamp = mix(node.stamp ^ payload).wrapping_add(cx.now().0);
+        if node.ballast.len() < self.design.ballast && node.stamp.is_multiple_of(2) {
+            node.ballast.push(node.stamp);
+        } else {
+            node.stamp ^= node.ballast.pop().unwrap_or(0);
+        }
+        cx.observe([cx.now().0, sender.0.into(), cx.me().0.into(), payload, node.stamp].map(Cell));
+        self.react(node, message, sender, cx).inspect_err(|reason| {
+            self.witness().failed_ahead |= node.is_ahead(cx);
+            assert!(!self.design.panics, "{reason}");
+        })
+    }
+
+    fn react(
+        &self,
+        node: &mut Node,
+        message: Message,
+        sender: LpId,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Impossible> {
         let mut dice = Random::new(node.stamp, cx.random().bits());
         match message {
             Message::Credit(credit) => {
@@ -130,27 +160,24 @@ impl Tangle {
                     self.send_token(node, hops / 4, &mut dice, cx);
                 }
                 if dice.chance(0.2) {
-                    self.set_alarm(node, 2, &mut dice, cx);
+                    self.set_alarm(2, &mut dice, cx);
+                }
+                if self.extras.has_chores && dice.chance(0.4) {
+                    self.add_chore(node, &mut dice, cx);
                 }
                 if dice.chance(self.design.packets) {
                     self.send_packet(node, hops.min(6), &mut cx.wires());
                 }
             }
             Message::Alarm(rings) => {
-                node.alarms -= 1;
                 if rings > 0 {
-                    self.set_alarm(node, rings - 1, &mut dice, cx);
+                    self.set_alarm(rings - 1, &mut dice, cx);
                 }
             }
             Message::Request(request) => {
-                let last = node.served.insert(cx.sender(), request).unwrap_or(0);
+                let last = node.served.insert(sender, request).unwrap_or(0);
                 ensure!(request == last + 1, "request {request} follows {last}");
-                self.send(
-                    cx.sender(),
-                    Message::Acknowledgement { request, stamp: node.stamp },
-                    &mut dice,
-                    cx,
-                );
+                self.send(sender, Message::Acknowledgement { request, stamp: node.stamp }, &mut dice, cx);
             }
             Message::Acknowledgement { request, stamp } => {
                 self.witness().note_acknowledgement(cx.me(), request, stamp);
@@ -174,7 +201,7 @@ impl Tangle {
                 self.send_token(node, 2, &mut dice, cx);
                 self.witness().note_revival(cx.now());
             }
-            Message::Greeting { .. } => {}
+            Message::Greeting { .. } | Message::WakeUp => {}
             Message::Fuse { .. } => {
                 self.witness().blown_fuses.insert((cx.now(), cx.me()));
                 return Err(impossible!("a fuse blew"));
@@ -269,8 +296,7 @@ impl Tangle {
         }
     }
 
-    fn set_alarm(&self, node: &mut Node, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
-        node.alarms += 1;
+    fn set_alarm(&self, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
         let delay = Time(self.design.delay(cx.me(), cx.me(), dice).0 >> dice.below(8));
         cx.schedule(delay, Message::Alarm(rings));
     }
@@ -310,7 +336,7 @@ impl Model for Tangle {
             me,
             links: neighbours.into_iter().map(|to| (cx.link_to(to), Time::ZERO)).collect(),
             numbered: 0,
-            alarms: 0,
+            chores: BTreeSet::new(),
             slot: Time::ZERO,
             ballast: vec![u64::MAX; dice.index(design.ballast + 1)],
             server: design.destination(me, dice),
@@ -336,21 +362,15 @@ impl Model for Tangle {
     }
 
     fn handle(&self, node: &mut Node, &message: &Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
-        if self.pass_on(node, message, node.wallets[0].credits.owed(0, cx).into(), &mut cx.wires()) {
-            return Ok(());
+        let before = node.due();
+        if before == cx.now() {
+            self.do_chore(node, cx);
         }
-        let payload = hash(&message);
-        node.stamp = mix(node.stamp ^ payload).wrapping_add(cx.now().0);
-        if node.ballast.len() < self.design.ballast && node.stamp.is_multiple_of(2) {
-            node.ballast.push(node.stamp);
-        } else {
-            node.stamp ^= node.ballast.pop().unwrap_or(0);
+        if !matches!(message, Message::WakeUp) {
+            self.take(node, message, cx.sender(), cx)?;
         }
-        cx.observe([cx.now().0, cx.sender().0.into(), cx.me().0.into(), payload, node.stamp].map(Cell));
-        self.react(node, message, cx).inspect_err(|reason| {
-            self.witness().failed_ahead |= node.is_ahead(cx);
-            assert!(!self.design.panics, "{reason}");
-        })
+        node.ask_for_wake_up(before, cx);
+        Ok(())
     }
 
     fn credits<'lp>(&self, node: &'lp mut Node, port: u16) -> Option<&'lp mut Credits> {
@@ -384,7 +404,8 @@ impl Model for Tangle {
         let hop = |node: &mut Node, port, header: &Header, wires: &mut Wires<Self>| {
             assert!(self.is_switch(node.me), "a hop was offered a packet at an endpoint");
             let [owed, _] = node.wallets[0].credits.bounds(0, wires);
-            let has_hopped = self.pass_on(node, Message::from_packet(port, header).unwrap(), owed, wires);
+            let has_hopped = node.due() > wires.now()
+                && self.pass_on(node, Message::from_packet(port, header).unwrap(), owed, wires);
             self.witness().hopped |= has_hopped;
             self.extras.trip(Flaw::Hop, node.stamp);
             has_hopped
@@ -402,15 +423,8 @@ impl Model for Tangle {
         });
     }
 
-    fn has_visits(&self) -> bool {
-        self.extras.has_visits
-    }
-
-    fn visit(&self, are_switches: bool, visits: impl Visits<Self>) {
-        match self.extras.takes_alarms {
-            true => visits.each(Visit::<true> { model: self, are_switches, stamp: 0 }),
-            false => visits.each(Visit::<false> { model: self, are_switches, stamp: 0 }),
-        }
+    fn advancer(&self) -> Option<impl Advance<Self>> {
+        self.extras.advances.then_some(Advancer { model: self, stamp: 0 })
     }
 
     fn tally(&self, row: Row, output: &mut Output<()>) {

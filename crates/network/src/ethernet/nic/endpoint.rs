@@ -37,10 +37,6 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         match event {
             Event::Arrival(frame) => self.on_frame(frame, &mut OneByOne, network, cx),
-            Event::Wake(_) => {
-                self.sender.on_wake(&mut OneByOne, network, cx);
-                Ok(())
-            }
             Event::Signal(signal) => self.on_signal(signal, network, cx),
             _ => self.on_other_event(event, network, cx),
         }
@@ -146,7 +142,6 @@ impl<L: LinkLayer> Endpoint<L> {
             }
             Signal::EndOfGrants { source, first } => self.end_grants((source, first), cx.now(), network),
             Signal::Telemetry(record) => sender.on_telemetry(record, network),
-            Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
         Ok(())
     }

@@ -4,11 +4,12 @@ use std::fmt::Debug;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Model, Portable};
+use warpsim_model::{Model, Portable, Time};
 
 use crate::ethernet::Event;
 use crate::ethernet::frame::{Frame, Signal};
 use crate::ethernet::port::Port;
+use crate::ids::PortId;
 use crate::{AnyNetwork, EthernetModel, Network};
 
 pub type Context<'a, L> = crate::Context<'a, <L as LinkLayer>::Model>;
@@ -22,6 +23,12 @@ pub trait LinkLayer: Debug + Serialize + DeserializeOwned + Portable {
     type Model: AnyNetwork;
 
     fn event(signal: Signal) -> <Self::Model as Model>::Event;
+
+    /// The NIC has work at this `time`.
+    #[inline(always)]
+    fn wake_at(time: Time, cx: &mut Context<Self>) {
+        cx.schedule(time - cx.now(), crate::event::Event::Wake(PortId(0)));
+    }
 
     fn send_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
 
@@ -45,6 +52,10 @@ impl LinkLayer for Ethernet {
     fn event(signal: Signal) -> Event {
         Event::Signal(signal)
     }
+
+    /// It says when it is [due](super::endpoint::Endpoint::due) instead.
+    #[inline(always)]
+    fn wake_at(_: Time, _: &mut Context<Self>) {}
 
     #[inline(always)]
     fn send_data(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {

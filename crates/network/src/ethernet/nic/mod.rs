@@ -11,6 +11,7 @@
 //! *sequence number*, which counts all that its source has been given. A connection has *packet numbers* of its own, from
 //! 0 each time that it gets busy. The [directory] at each end leads from the one to the other.
 
+mod advance;
 mod connection;
 pub mod counter;
 pub mod design;

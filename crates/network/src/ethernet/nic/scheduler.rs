@@ -13,7 +13,6 @@ use super::sender::{Sender, set_timer};
 use crate::Network;
 use crate::ethernet::frame::{Frame, Handle, Signal};
 use crate::ethernet::port::Port;
-use crate::event::Event;
 use crate::ids::PortId;
 use crate::report::Observation;
 
@@ -39,7 +38,7 @@ impl<L: LinkLayer> Sender<L> {
     fn wake_by(&mut self, time: Time, cx: &mut Context<L>) {
         if time < self.wake_at {
             self.wake_at = time;
-            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
+            L::wake_at(time, cx);
         }
     }
 

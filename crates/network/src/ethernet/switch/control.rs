@@ -27,14 +27,13 @@ struct ControlQueue {
 }
 
 impl ControlQueues {
-    #[inline(always)]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn iter(&self) -> impl Iterator<Item = &Frame> {
+        self.0.values().flat_map(|queue| &queue.frames)
     }
 
     /// Sends a control packet, queues it, or drops it if its output has no room.
     #[inline(always)]
-    pub fn send<const IS_PLAIN: bool>(
+    pub fn send(
         &mut self,
         frame: &Frame,
         (output, port): (PortId, &mut Port),
@@ -45,7 +44,7 @@ impl ControlQueues {
         if is_turn_of_data(port, network) {
             self.queue(frame, output, port, network, cx);
         } else if has_room(port, Time::ZERO, limits, cx) {
-            port.send_control::<IS_PLAIN>(frame, usual, network, cx);
+            port.send_control::<false>(frame, usual, network, cx);
         } else {
             port.tail_drop(frame, network, cx);
         }

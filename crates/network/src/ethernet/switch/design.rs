@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Random, Time};
 
 use super::features::Features;
+use super::weights::Weights;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
 use crate::ids::{PortId, RouterId};
@@ -28,6 +29,8 @@ const FRACTION: u32 = 20;
 pub struct SwitchDesign {
     /// One more than the highest priority class of any traffic.
     pub classes: u8,
+    /// Without these, a higher class always goes first.
+    pub class_weights: Option<Weights>,
     pub buffer: Buffer,
     /// By variant of router.
     sizes: Vec<Sizes>,
@@ -269,6 +272,11 @@ impl SwitchDesign {
         let control_weight = control_weight.transpose()?.map(|weight| weight as u32);
         let design = Self {
             classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
+            class_weights: given
+                .class_weights
+                .as_deref()
+                .map(|it| Weights::new(it, parts.classes))
+                .transpose()?,
             buffer,
             sizes,
             limits,

@@ -7,15 +7,17 @@
 //!  Pause, Resume ◀──────────────────┴───────────┘                       ▲── Pause, Resume
 //! ```
 //!
-//! A data packet that finds its port idle leaves at once. Any other is sent by [`departures`].
+//! A data packet that finds its port idle leaves at once. Any other waits, and leaves as the switch is
+//! [advanced](super::advance): [`in_order`] of time, or [`by_output`] where that comes to the same.
 //!
 //! A [slice](crate::topology::slicing) is a switch too, with the outputs of several routers and no routing.
 
+mod agenda;
 mod by_output;
 mod control;
-mod departures;
 pub mod design;
 pub mod features;
+mod in_order;
 mod lag;
 mod output;
 mod pfc;
@@ -24,18 +26,19 @@ mod reading;
 mod records;
 mod ring;
 mod route;
-mod sweeps;
+mod weights;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
+use self::by_output::Derived;
 use self::control::ControlQueues;
 use self::design::{Buffer, Pfc, Pool};
 use self::lag::Lags;
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::records::Records;
-use self::sweeps::Sweeps;
+use super::advance::wake_at;
 use super::frame::{Frame, Signal};
 use super::port::{Port, PortCounters, drop_frame};
 use super::{Context, Event};
@@ -61,14 +64,14 @@ pub struct Switch {
     plane: u8,
     /// If it is a slice: see [`Slicing::input_bits`](crate::topology::slicing::Slicing::input_bits).
     input_bits: Option<u8>,
-    /// Under PFC: how many classes it has paused, at all its neighbours together.
-    paused_inputs: u32,
+    due: Time,
     #[serde(with = "warpsim_model::in_bulk")]
     ports: Vec<Port>,
     /// If it is in a tree.
     fork: Option<Fork>,
     queues: Queues,
-    sweeps: Sweeps,
+    #[serde(skip)]
+    derived: Derived,
     control: ControlQueues,
     lags: Lags,
     /// What its queues share, if they do.
@@ -119,9 +122,9 @@ impl Switch {
             plane: placement.plane_of(id),
             input_bits: None,
             twin: placement.twin(id),
-            paused_inputs: 0,
+            due: Time::MAX,
             fork: topology.fork(id),
-            sweeps: Sweeps::new(&ports, network),
+            derived: Derived::default(),
             queues: Queues::new(ports.len(), design.classes),
             control: ControlQueues::default(),
             lags: Lags::default(),
@@ -149,24 +152,19 @@ impl Switch {
     fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
             Event::Arrival(ref frame) => self.enter(frame, self.lags.output_of(frame), network, cx)?,
-            Event::Signal(Signal::Sweep) => self.on_sweep(network, cx),
-            Event::Wake(output) => {
-                self.ports[output.index()].is_waking = false;
-                self.catch_up(output, network, cx);
-                self.plan_departure(output, network, cx);
-            }
-            Event::Signal(Signal::Pause { port, class }) => {
-                self.catch_up(port, network, cx);
-                self.ports[port.index()].pause(class, self.records.counters_mut(port), cx)?;
-                self.plan_departure(port, network, cx);
+            Event::Signal(Signal::Pause { port: output, class }) => {
+                let port = &mut self.ports[output.index()];
+                // A wake-up may have been asked for by now, so there must be one however the switch has been run.
+                wake_at(port.departure().unwrap_or(Time::MAX), cx);
+                port.pause(class, self.records.counters_mut(output), cx)?;
             }
             Event::Signal(Signal::Resume { port: output, class }) => {
-                self.catch_up(output, network, cx);
                 let port = &mut self.ports[output.index()];
                 port.resume(class, self.records.counters_mut(output), cx.now())?;
-                let start = port.free_at.max(cx.now());
-                self.depart(output, [start, cx.now()], network, cx);
-                self.plan_departure(output, network, cx);
+                if port.free_at <= cx.now() {
+                    self.depart(output, network, cx);
+                }
+                self.plan_departure(output);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
@@ -183,11 +181,7 @@ impl Switch {
 
     #[inline(always)]
     pub fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        self.sweeps.count(1, cx.now());
-        if self.sweeps.wants_review() {
-            self.review(network, cx);
-        }
-        match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
+        match self.live_plain_output(frame, network) {
             Some(output) => self.forward(frame, output, network, cx),
             None => self.route(*frame, network, cx),
         }
@@ -229,7 +223,7 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        self.catch_up(output, network, cx);
+        self.derived.note(frame);
         match self.output(output, network).pass(frame, cx) {
             true => Ok(()),
             false => self.admit(frame, output, network, cx),
@@ -251,24 +245,13 @@ impl Switch {
         let room = match &design.buffer {
             Buffer::Private => self.output(output, network).private_room(frame, cx.now()),
             Buffer::Shared => {
-                let pool = self.pool;
-                let room =
-                    |unused| if u64::from(queued) < pool.threshold(unused) { unused as u32 } else { 0 };
-                if bytes > room(self.unused()) {
-                    self.sweep(network, cx);
-                }
-                room(self.unused())
+                let unused = self.unused();
+                if u64::from(queued) < self.pool.threshold(unused) { unused as u32 } else { 0 }
             }
             Buffer::Lossless(pfc) => bytes * u32::from(self.charge(frame, bytes, pfc, network, cx)?),
         };
         self.output(output, network).admit(frame, room, cx);
-        if !frame.is_plain(network.transport.mtu) {
-            let (queues, totals) = self.queues.of_output(output);
-            queues[usize::from(class)].note_unusual(totals);
-        }
-        if queued == 0 || bytes > room {
-            self.plan_departure(output, network, cx);
-        }
+        self.plan_departure(output);
         Ok(())
     }
 
@@ -284,19 +267,8 @@ impl Switch {
     ) -> Result<bool, Impossible> {
         let design = &network.ethernet().switch;
         let ingress = design.ingress_of(frame.input, frame.class());
-        let threshold = |switch: &Self| switch.pool.threshold(switch.unused().saturating_sub(bytes.into()));
-        let pauses = |switch: &Self| switch.ingress[ingress].would_pause(bytes, threshold(switch));
-        if pauses(self) {
-            // It may show that there is room after all.
-            self.sweep(network, cx);
-            if pauses(self) {
-                self.paused_inputs += 1;
-                // This one gives each port its own wake-up.
-                self.sweep(network, cx);
-            }
-        }
         let input = Input {
-            threshold: threshold(self),
+            threshold: self.pool.threshold(self.unused().saturating_sub(bytes.into())),
             port: &mut self.ports[frame.input.index()],
             class: frame.class(),
         };
@@ -312,13 +284,15 @@ impl Switch {
     /// Prefetches the port that an event will probably use.
     #[inline]
     pub fn anticipate(&self, event: &Event, network: &Network) {
-        let output = match event {
-            Event::Wake(output) => Some(*output),
-            Event::Arrival(frame) => self.plain_output(frame, network),
-            _ => None,
-        };
-        if let Some(output) = output {
-            self.ports.get(output.index()).into_iter().for_each(prefetch_one);
+        if let Event::Arrival(frame) = event {
+            self.prefetch_output_of(frame, network);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_output_of(&self, frame: &Frame, network: &Network) {
+        if let Some(output) = self.plain_output(frame, network).filter(|it| it.index() < self.ports.len()) {
+            prefetch_one(&self.ports[output.index()]);
             prefetch_one(self.queues.get(output, 0));
         }
     }
@@ -326,19 +300,6 @@ impl Switch {
     pub fn warm_up(&self) {
         warpsim_model::touch(&self.ports);
         self.queues.warm_up();
-        self.prefetch_waiting();
-    }
-
-    /// Prefetches its timer; and all its ports, if so many `events` will use most of them. It says whether it did that.
-    #[inline(always)]
-    pub fn prefetch_ports(&self, events: usize) -> bool {
-        self.sweeps.prefetch();
-        let is_busy = events >= self.ports.len() || self.sweeps.is_steady() && self.is_dense(events);
-        if is_busy {
-            self.ports.iter().for_each(prefetch_one);
-            self.queues.prefetch();
-        }
-        is_busy
     }
 
     pub fn ports_mut(&mut self) -> &mut [Port] {

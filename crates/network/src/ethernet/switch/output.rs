@@ -19,10 +19,7 @@ use crate::link_layer::link_end::Far;
 use crate::topology::slicing::Slicing;
 
 /// Its parts of the switch and of the design, which are looked up once.
-///
-/// If it `IS_PLAIN`, there is one class, nothing is paused, and its link and all its frames are [plain](Frame::is_plain). The
-/// compiler then leaves out all else.
-pub struct Output<'a, const IS_PLAIN: bool = false> {
+pub struct Output<'a> {
     id: PortId,
     /// Those of its switch.
     input_bits: &'a Option<u8>,
@@ -54,42 +51,27 @@ impl Switch {
     }
 }
 
-impl<'a> Output<'a> {
+impl Output<'_> {
+    /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
     #[inline(always)]
-    pub fn known_to_be_plain(self) -> Output<'a, true> {
-        let Self { id, input_bits, port, queues, totals, control, records, limits, usual, network } = self;
-        Output {
-            id,
-            input_bits,
-            port,
-            queues: &mut queues[..1],
-            totals,
-            control,
-            records,
-            limits,
-            usual,
-            network,
+    pub fn take(&mut self, frame: &Frame, time: Time, cx: &mut Context) {
+        self.depart_through(time, cx);
+        cx.set_time(time);
+        if !self.pass(frame, cx) {
+            self.admit(frame, self.private_room(frame, time), cx);
         }
     }
-}
 
-impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
     /// Takes a control packet, or a data packet that can leave at once. Returns false for any other.
     #[inline(always)]
     pub fn pass(&mut self, frame: &Frame, cx: &mut Context) -> bool {
         if frame.kind() != Kind::Data {
-            self.control.send::<IS_PLAIN>(
-                frame,
-                (self.id, self.port),
-                (self.limits, self.usual),
-                self.network,
-                cx,
-            );
-        } else if self.port.free_at <= cx.now() && (IS_PLAIN || !self.port.is_paused(frame.class())) {
-            if !IS_PLAIN && self.network.transport.has_telemetry {
+            self.control.send(frame, (self.id, self.port), (self.limits, self.usual), self.network, cx);
+        } else if self.port.free_at <= cx.now() && !self.port.is_paused(frame.class()) {
+            if self.network.transport.has_telemetry {
                 self.reborrow().add_telemetry(cx.now(), *frame, cx);
             }
-            self.port.send_data_from::<IS_PLAIN>(cx.now(), frame, self.usual, self.network, cx);
+            self.port.send_data_from::<false>(cx.now(), frame, self.usual, self.network, cx);
         } else {
             return false;
         }
@@ -99,17 +81,15 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
     /// The bytes that are free in a data packet's queue, if that has a buffer of its own.
     #[inline(always)]
     pub fn private_room(&self, frame: &Frame, now: Time) -> u32 {
-        let class = Self::class_of(frame);
-        let leaving =
-            if IS_PLAIN { self.port.leaving_bytes(now) } else { self.port.leaving_bytes_of(class, now) };
-        let taken = self.queues[usize::from(class)].bytes() + leaving;
+        let class = frame.class();
+        let taken = self.queues[usize::from(class)].bytes() + self.port.leaving_bytes_of(class, now);
         self.limits.queue.saturating_sub(taken)
     }
 
     /// Takes a data packet that must wait, and for which there is so much `room`.
     #[inline(always)]
     pub fn admit(&mut self, frame: &Frame, room: u32, cx: &mut Context) {
-        let (class, bytes, port) = (Self::class_of(frame), self.bytes_of(frame), &mut *self.port);
+        let (class, bytes, port) = (frame.class(), self.bytes_of(frame), &mut *self.port);
         if bytes > room {
             return self.reborrow().overflow(frame, room, cx);
         }
@@ -174,48 +154,54 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
         victim.trim();
         victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
         self.records.counters_mut(self.id).trimmed += 1;
-        self.control.send::<false>(&victim, (self.id, port), (self.limits, self.usual), network, cx);
+        self.control.send(&victim, (self.id, port), (self.limits, self.usual), network, cx);
     }
 
     /// Sends the packets that begin to leave by some `time`, at a switch that charges no input for them.
     #[inline(always)]
-    pub fn catch_up(&mut self, time: Time, cx: &mut Context) {
-        while self.port.free_at <= time && self.send_next(self.port.free_at, cx).is_some() {}
+    pub fn depart_through(&mut self, time: Time, cx: &mut Context) {
+        while let Some(start) = self.port.departure().filter(|&start| start <= time) {
+            cx.set_time(start);
+            self.send_next(cx);
+        }
     }
 
-    /// Sends the packet whose turn it is from `start` on, if there is one.
+    /// Sends the packet whose turn it is, if there is one. The link must be free.
     #[inline(always)]
-    pub fn send_next(&mut self, start: Time, cx: &mut Context) -> Option<Departure> {
-        let class = if IS_PLAIN { (self.port.waiting > 0).then_some(0) } else { self.port.next_class() }?;
+    pub fn send_next(&mut self, cx: &mut Context) -> Option<Departure> {
+        let (mut class, start) = (self.port.next_class()?, cx.now());
+        if let Some(weights) = &self.network.ethernet().switch.class_weights {
+            class = weights.choose(self.queues, self.port.backlogged & !self.port.paused, self.network);
+        }
         let (network, port) = (self.network, &mut *self.port);
         let queue = &mut self.queues[usize::from(class)];
         let (queued, frame) = (queue.bytes(), queue.first_mut());
-        let (input, bytes) =
-            (frame.input, self.usual.data_bytes::<IS_PLAIN>(frame, network.transport.header));
+        let (input, bytes) = (frame.input, self.usual.data_bytes::<false>(frame, network.transport.header));
         port.waiting -= bytes;
         port.backlogged ^= u8::from(queued == bytes) << class;
         if self.limits.marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {
             frame.set(Flag::Marked, true);
             self.records.counters_mut(self.id).marked += 1;
         }
-        if !IS_PLAIN && network.transport.has_telemetry {
+        if network.transport.has_telemetry {
             let frame = *frame;
             self.reborrow().add_telemetry(start, frame, cx);
         }
         let (port, queue) = (&mut *self.port, &mut self.queues[usize::from(class)]);
-        port.send_data_from::<IS_PLAIN>(start, queue.first(), self.usual, network, cx);
+        port.send_data_from::<false>(start, queue.first(), self.usual, network, cx);
         queue.pop(bytes, self.totals);
         self.control.after_data(self.id, port, network, cx);
         Some(Departure { input, class, bytes })
     }
 
-    /// Priority is strict, so what lower classes use of the link is free for a packet's own.
+    /// Where priority is strict, what lower classes use of the link is free for a packet's own.
     #[cold]
     #[inline(never)]
     fn add_telemetry(self, start: Time, frame: Frame, cx: &mut Context) {
-        let lower_waiting = self.queues[..frame.class().into()].iter().map(Queue::bytes).sum();
-        let lower_sent =
-            self.records.count_sent(self.id, frame.class(), frame.payload() + self.network.transport.header);
+        let is_strict = self.network.ethernet().switch.class_weights.is_none();
+        let class = if is_strict { frame.class() } else { 0 };
+        let lower_waiting = self.queues[..class.into()].iter().map(Queue::bytes).sum();
+        let lower_sent = self.records.count_sent(self.id, class, self.bytes_of(&frame));
         if !frame.has(Flag::Retransmitted) {
             self.port.add_telemetry((start, &frame), [lower_sent, lower_waiting], self.network, cx);
         }
@@ -229,12 +215,7 @@ impl<const IS_PLAIN: bool> Output<'_, IS_PLAIN> {
 
     #[inline(always)]
     fn bytes_of(&self, data: &Frame) -> u32 {
-        self.usual.data_bytes::<IS_PLAIN>(data, self.network.transport.header)
-    }
-
-    #[inline(always)]
-    fn class_of(data: &Frame) -> u8 {
-        if IS_PLAIN { 0 } else { data.class() }
+        self.usual.data_bytes::<false>(data, self.network.transport.header)
     }
 
     /// A copy for a function that is out of line. The original can then stay in registers.

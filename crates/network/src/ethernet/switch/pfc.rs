@@ -27,12 +27,6 @@ pub struct Input<'a> {
 }
 
 impl Ingress {
-    /// Whether so many `bytes` more would make it pause its neighbour.
-    #[inline(always)]
-    pub fn would_pause(&self, bytes: u32, threshold: u64) -> bool {
-        self.limit == 0 && u64::from(self.charge + bytes) > threshold
-    }
-
     /// Takes a packet of so many `bytes` in, if there is room for it.
     #[inline]
     pub fn charge(
@@ -44,7 +38,7 @@ impl Ingress {
         cx: &mut Context,
     ) -> Result<bool, Impossible> {
         let (charge, headroom) = (self.charge + bytes, pfc.headroom[port.link.index()]);
-        if self.would_pause(bytes, threshold) {
+        if self.limit == 0 && u64::from(charge) > threshold {
             self.limit = charge + headroom.given;
             port.send_pause(class, true, network, cx);
         } else if self.limit != 0 && charge > self.limit {
@@ -60,24 +54,14 @@ impl Ingress {
         Ok(true)
     }
 
-    /// Takes a packet that has begun to leave off the charge, and resumes the neighbour if there is room again. It says
-    /// whether it did.
+    /// Takes a packet that has begun to leave off the charge, and resumes the neighbour if there is room again.
     #[inline]
-    pub fn release(
-        &mut self,
-        bytes: u32,
-        input: Input,
-        pool: &Pool,
-        network: &Network,
-        cx: &mut Context,
-    ) -> bool {
+    pub fn release(&mut self, bytes: u32, input: Input, pool: &Pool, network: &Network, cx: &mut Context) {
         self.charge -= bytes;
         let has_room = u64::from(self.charge) + pool.resume_offset <= input.threshold;
-        let resumes = self.limit != 0 && (has_room || self.charge == 0);
-        if resumes {
+        if self.limit != 0 && (has_room || self.charge == 0) {
             self.limit = 0;
             input.port.send_pause(input.class, false, network, cx);
         }
-        resumes
     }
 }

@@ -21,16 +21,14 @@ pub struct Queues {
 #[derive(Default, Serialize, Deserialize, Portable)]
 pub struct Totals {
     pub bytes: u64,
-    /// It is zero if only [plain](Frame::is_plain) packets wait.
-    pub unusual: u32,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize, Portable)]
 pub struct Queue {
     frames: Ring,
     bytes: u32,
-    /// How many packets there are up to the last that is not plain.
-    unusual: u32,
+    /// If classes have weights: how far it is ahead of its share of the link.
+    pub lead: u32,
 }
 
 impl Queues {
@@ -49,11 +47,6 @@ impl Queues {
     pub fn of_output(&mut self, output: PortId) -> (&mut [Queue], &mut Totals) {
         let (first, classes) = (output.index() * self.classes as usize, self.classes as usize);
         (&mut self.queues[first..first + classes], &mut self.totals)
-    }
-
-    /// Frees the memory of those that are empty.
-    pub fn release_empty(&mut self) {
-        self.queues.iter_mut().filter(|queue| queue.bytes == 0).for_each(|queue| *queue = Queue::default());
     }
 
     /// Brings all but the packets into the cache.
@@ -89,12 +82,6 @@ impl Queue {
         self.frames.push(frame);
     }
 
-    /// Notes that its last packet is not plain.
-    pub fn note_unusual(&mut self, totals: &mut Totals) {
-        totals.unusual -= std::mem::replace(&mut self.unusual, self.frames.len());
-        totals.unusual += self.unusual;
-    }
-
     /// Of a queue that has a packet.
     #[inline(always)]
     pub fn first(&self) -> &Frame {
@@ -112,10 +99,6 @@ impl Queue {
         self.frames.remove_first();
         self.bytes -= bytes;
         totals.bytes -= u64::from(bytes);
-        if self.unusual > 0 {
-            std::hint::cold_path();
-            (self.unusual, totals.unusual) = (self.unusual - 1, totals.unusual - 1);
-        }
     }
 
     pub fn last(&self) -> Option<&Frame> {

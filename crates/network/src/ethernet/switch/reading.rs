@@ -1,10 +1,9 @@
 //! What a probe sees of a switch, and how full its buffers are.
 
-use warpsim_model::{Impossible, Time};
+use warpsim_model::Time;
 
 use super::Switch;
 use crate::Network;
-use crate::ethernet::{Context, Event};
 use crate::ids::{Channel, PortId};
 use crate::probe::readings::OutputReading;
 
@@ -14,44 +13,24 @@ impl Switch {
         let queue = |&class: &u8| {
             (class, u64::from(self.queues.get(output, class).bytes() + port.leaving_bytes_of(class, now)))
         };
-        // A packet may have begun to leave since the last sweep.
-        let class = port.next_class().filter(|_| port.free_at <= now);
-        let unbooked = class.map_or(0, |class| self.first_bytes(output, class, network));
         OutputReading {
             link: port.link,
-            bytes_sent: port.bytes_sent + u64::from(unbooked),
-            free_at: port.free_at + network.links[port.link].time_for(unbooked),
+            bytes_sent: port.bytes_sent,
+            free_at: port.free_at,
             queues: network.classes.iter().map(queue).collect(),
             paused: design.is_lossless().then_some(port.paused),
         }
     }
 
-    /// Takes an event while its buffers are recorded. They are read after each departure that is due, and after the event.
-    #[cold]
-    #[inline(never)]
-    pub fn handle_and_record(
-        &mut self,
-        event: &Event,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        self.record_departures(network, cx);
-        self.handle(event, network, cx)?;
-        self.update_occupancy(cx.now(), network);
-        Ok(())
-    }
-
-    pub(super) fn record_departures(&mut self, network: &Network, cx: &mut Context) {
-        let next_departure = |switch: &Self| {
-            let ports = switch.sweeps.ports.iter().map(|&output| (&switch.ports[output.index()], output));
-            ports.filter_map(|(port, output)| port.next_class().map(|_| (port.free_at, output))).min()
-        };
-        while let Some((start, output)) = next_departure(self).filter(|&(start, _)| start <= cx.now()) {
-            self.depart(output, [start, start], network, cx);
-            self.update_occupancy(start, network);
+    /// Notes what its buffers hold from this time on, if they are recorded.
+    #[inline(always)]
+    pub(super) fn record_occupancy(&mut self, now: Time, network: &Network) {
+        if self.occupancy.is_some() {
+            self.update_occupancy(now, network);
         }
     }
 
+    #[cold]
     fn update_occupancy(&mut self, now: Time, network: &Network) {
         let (Some(occupancy), design) = (&mut self.occupancy, &network.ethernet().switch) else { return };
         for port in (0..self.ports.len() as u16).map(PortId) {

@@ -12,9 +12,9 @@ use crate::report::Observation;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Records {
-    /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
+    /// The longest queue that it has reported in an interval of the time series, and when that interval begins.
     longest_queue: u32,
-    interval_ends: Time,
+    interval_begins: Time,
     /// By port, as far as any has counted something.
     #[serde(with = "warpsim_model::in_bulk")]
     counters: Vec<PortCounters>,
@@ -50,25 +50,18 @@ impl Records {
         self.counters.get(port.index()).inspect(|counters| prefetch_at(&counters.marked));
     }
 
-    #[inline(always)]
-    pub fn is_in_interval(&self, time: Time) -> bool {
-        time < self.interval_ends
-    }
-
-    /// Moves on to the interval that holds the present.
-    #[inline(always)]
-    pub fn keep_up(&mut self, now: Time, network: &Network) {
-        if !self.is_in_interval(now) {
-            std::hint::cold_path();
-            let every = network.recording.sample_every;
-            (self.longest_queue, self.interval_ends) = (0, every * (now.0 / every.0 + 1));
-        }
-    }
-
-    /// Tells the time series of a queue that is this switch's longest in the present interval.
+    /// Tells the time series of a queue that is this switch's longest in the present interval. Another output may have
+    /// moved on to a later interval already.
     #[inline(always)]
     pub fn report_queue(&mut self, bytes: u32, network: &Network, cx: &mut Context) {
-        self.keep_up(cx.now(), network);
+        let every = network.recording.sample_every;
+        if cx.now().0.wrapping_sub(self.interval_begins.0) >= every.0 {
+            std::hint::cold_path();
+            if cx.now() < self.interval_begins {
+                return cx.observe(Observation::Queued { time: cx.now(), bytes });
+            }
+            (self.longest_queue, self.interval_begins) = (0, every * (cx.now().0 / every.0));
+        }
         if bytes > self.longest_queue {
             std::hint::cold_path();
             self.longest_queue = bytes;

@@ -35,6 +35,12 @@ impl Switch {
         Some(routes::in_tree(fork, self.id, leaf, frame, network))
     }
 
+    /// The same, if that port is live.
+    #[inline(always)]
+    pub(super) fn live_plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
+        self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead)
+    }
+
     /// The port that the routing rule picks, if there is any path. The rule may begin a new leg.
     pub(super) fn ask_rule(
         &mut self,

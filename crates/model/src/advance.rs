@@ -1,0 +1,57 @@
+//! Running an LP through a stretch of time in one call.
+
+pub(crate) mod lanes;
+pub(crate) mod packets;
+
+use std::convert::Infallible;
+
+use crate::{Context, Impossible, Model, Packets, Time};
+
+/// For speed only: takes an LP's [packets](crate::Wires::send_packet) many at a time, and does its own work in between,
+/// for which a handler needs [wake-ups](Context::wake_at).
+///
+/// There is one rule: **splitting a call changes nothing.** Whether it is called once for a stretch of time, or for
+/// each part of that, or the handler gets each packet and each wake-up, the LP is left in the same state and has sent the
+/// same events. The work that is due at a time comes before the events of that time.
+///
+/// The handler still gets all other events, and the engine ends a call before each. If a call fails, the run goes back to
+/// its last checkpoint, and the handler takes that stretch alone.
+pub trait Advance<M: Model>: Sized {
+    /// Takes the `packets`, and does all that is due up to the time `through`, which none of them is later than. It
+    /// [sets the time](Context::set_time) as it goes.
+    ///
+    /// If it is [interrupted](Context::is_interrupted) by an event that it has scheduled for its own LP, it must return
+    /// before it takes another packet, or goes on to a later time.
+    fn advance(
+        &mut self,
+        lp: &mut M::Lp,
+        packets: &mut Packets,
+        through: Time,
+        cx: &mut Context<M>,
+    ) -> Result<(), Impossible>;
+
+    /// Prefetches what an LP points to, two calls before it has these `packets`.
+    #[inline]
+    fn fetch_early(&self, _lp: &M::Lp, _packets: &Packets) {}
+
+    /// Prefetches what that points to in its turn, one call before.
+    #[inline]
+    fn fetch_late(&self, _lp: &M::Lp, _packets: &Packets) {}
+
+    /// After the last call: [observes](Context::observe) the sums of what it has put off observing.
+    #[inline]
+    fn finish(self, _cx: &mut Context<M>) {}
+}
+
+/// That of a model which has none.
+impl<M: Model> Advance<M> for Infallible {
+    fn advance(
+        &mut self,
+        _: &mut M::Lp,
+        _: &mut Packets,
+        _: Time,
+        _: &mut Context<M>,
+    ) -> Result<(), Impossible> {
+        match *self {}
+    }
+}

@@ -1,0 +1,90 @@
+//! The packets that come to one LP in one [call](crate::Advance::advance).
+
+use super::lanes::LaneRoom;
+use crate::kernel::{Arrival, Narrow, Stub, sort_stubs};
+use crate::{Header, Time};
+
+/// When a packet comes, to which port, and what it is.
+pub type Packet<'a> = (Time, u16, &'a Header);
+
+/// They are in no order until they are [sorted](Self::sort).
+#[derive(Default)]
+pub struct Packets<'a> {
+    pub(super) arrivals: &'a [Arrival],
+    pub(super) stubs: &'a mut [Stub],
+    pub(super) base: Time,
+    pub(super) room: Option<&'a mut PacketRoom>,
+}
+
+/// A worker's memory for putting packets in order.
+#[derive(Default)]
+pub struct PacketRoom {
+    /// That of the bucket which they come from.
+    pub length: Time,
+    pub(super) spare: Vec<Stub>,
+    pub(super) lanes: LaneRoom,
+}
+
+/// The packets that some `stubs` stand for, among the `arrivals` of a bucket that begins at `base`. Without `room` they can
+/// only be looked at.
+#[inline(always)]
+pub fn packets<'a>(
+    (arrivals, base): (&'a [Arrival], Time),
+    stubs: &'a mut [Stub],
+    room: Option<&'a mut PacketRoom>,
+) -> Packets<'a> {
+    Packets { arrivals, stubs, base, room }
+}
+
+impl<'a> Packets<'a> {
+    /// How many have not been taken.
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.stubs.len()
+    }
+
+    /// Whether all have been taken.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.stubs.is_empty()
+    }
+
+    /// Puts them in the order in which the handler would get them. Those of one link nearly always have it already.
+    #[inline(always)]
+    pub fn sort(&mut self) {
+        let is_before = |[one, next]: &[Stub; 2]| one.time(Time::ZERO) < next.time(Time::ZERO);
+        if !self.stubs.array_windows().all(is_before) {
+            let PacketRoom { length, spare, .. } = self.room.as_mut().expect("these can only be looked at");
+            sort_stubs(self.stubs, spare, self.arrivals, [self.base, *length]);
+        }
+    }
+
+    /// When the first comes.
+    #[inline(always)]
+    pub fn peek_time(&self) -> Option<Time> {
+        self.stubs.first().map(|stub| stub.time(self.base))
+    }
+
+    /// Looks at them without taking any.
+    #[inline(always)]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
+        let (arrivals, base) = (self.arrivals, self.base);
+        self.stubs.iter().map(move |&stub| packet_of(stub, arrivals, base))
+    }
+}
+
+impl<'a> Iterator for Packets<'a> {
+    type Item = Packet<'a>;
+
+    /// Takes the first.
+    #[inline(always)]
+    fn next(&mut self) -> Option<Packet<'a>> {
+        self.stubs.split_off_first_mut().map(|&mut stub| packet_of(stub, self.arrivals, self.base))
+    }
+}
+
+#[inline(always)]
+pub(super) fn packet_of(stub: Stub, arrivals: &[Arrival], base: Time) -> Packet<'_> {
+    let arrival = &arrivals[stub.place() as usize];
+    (stub.time(base), arrival.address().port(), &arrival.header)
+}

@@ -1,0 +1,148 @@
+//! How the engines drive an Ethernet fabric's devices. `journal/advance.md` has the reasons.
+//!
+//! A device has one way to move on: it takes some frames, and does all that is due up to some time. No port, link or timer has
+//! events of its own. The device only says when it next has work, and is woken then unless something else comes first.
+//! The parallel engine does that for a whole quantum at once, and the handler for each instant.
+
+use warpsim_model::{Advance, Impossible, Packets, Time};
+
+use super::device::Device;
+use super::nic::counter::{Counter, OneByOne, Summing};
+use super::{Context, Event};
+use crate::ids::PortId;
+use crate::{EthernetModel, Network};
+
+/// When a device next has work: on its links, and for its timers. Those are apart, so that a far wake-up is not asked for
+/// again each time that a link falls idle.
+type Due = [Time; 2];
+
+pub const NOTHING_DUE: Due = [Time::MAX; 2];
+
+pub struct Advancer<'a> {
+    network: &'a Network,
+    counter: Summing,
+}
+
+impl<'a> Advancer<'a> {
+    #[inline]
+    pub fn new(network: &'a Network) -> Self {
+        Self { network, counter: Summing::default() }
+    }
+}
+
+impl Advance<EthernetModel> for Advancer<'_> {
+    #[inline(always)]
+    fn advance(
+        &mut self,
+        device: &mut Device,
+        frames: &mut Packets,
+        through: Time,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let before = device.due();
+        device.advance(frames, through, &mut self.counter, self.network, cx)?;
+        device.ask_for_wake_ups(before, cx);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn fetch_early(&self, device: &Device, frames: &Packets) {
+        match device {
+            Device::Switch(switch) => switch.fetch_early(frames),
+            Device::Endpoint(endpoint) => endpoint.fetch_early(frames),
+        }
+    }
+
+    #[inline(always)]
+    fn fetch_late(&self, device: &Device, frames: &Packets) {
+        match device {
+            Device::Switch(switch) => switch.fetch_late(frames, self.network),
+            Device::Endpoint(endpoint) => endpoint.fetch_late(frames),
+        }
+    }
+
+    #[inline(always)]
+    fn finish(mut self, cx: &mut Context) {
+        self.counter.flush(cx);
+    }
+}
+
+impl Device {
+    /// Advances through the present, has `handle` take an `event` unless that is a wake-up, and does what has become due by that.
+    #[inline(always)]
+    pub fn advance_around(
+        &mut self,
+        event: &Event,
+        network: &Network,
+        cx: &mut Context,
+        handle: impl FnOnce(&mut Self, &mut Context) -> Result<(), Impossible>,
+    ) -> Result<(), Impossible> {
+        let before = self.due();
+        self.do_what_is_due(network, cx)?;
+        if !matches!(event, Event::Wake(_)) {
+            handle(self, cx)?;
+            match self {
+                Self::Switch(switch) => switch.follow_event(network, cx),
+                Self::Endpoint(_) => self.do_what_is_due(network, cx)?,
+            }
+        }
+        self.ask_for_wake_ups(before, cx);
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn do_what_is_due(&mut self, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let [links, timers] = self.due();
+        match self {
+            _ if links.min(timers) > cx.now() => Ok(()),
+            Self::Switch(switch) => switch.advance_in_order(&mut Packets::default(), cx.now(), network, cx),
+            Self::Endpoint(it) => it.advance(&mut Packets::default(), cx.now(), &mut OneByOne, network, cx),
+        }
+    }
+
+    #[inline(always)]
+    fn advance(
+        &mut self,
+        frames: &mut Packets,
+        through: Time,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        match self {
+            Self::Switch(switch) => switch.advance(frames, through, network, cx),
+            Self::Endpoint(endpoint) => {
+                frames.sort();
+                endpoint.advance(frames, through, counter, network, cx)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn due(&self) -> Due {
+        match self {
+            Self::Switch(switch) => [switch.due(), Time::MAX],
+            Self::Endpoint(endpoint) => endpoint.due(),
+        }
+    }
+
+    /// A wake-up is pending for each time that was due `before`.
+    #[inline(always)]
+    pub(super) fn ask_for_wake_ups(&self, before: Due, cx: &mut Context) {
+        let [links, timers] = self.due();
+        if links != before[0] {
+            wake_at(links, cx);
+        }
+        if timers != before[1] && timers != links {
+            wake_at(timers, cx);
+        }
+    }
+}
+
+/// A device that has been interrupted may have work left for the present, which the next call does.
+#[inline(always)]
+pub fn wake_at(time: Time, cx: &mut Context) {
+    if time < Time::MAX && time > cx.now() {
+        cx.wake_at(time, Event::Wake(PortId(0)));
+    }
+}
