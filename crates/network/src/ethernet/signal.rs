@@ -23,8 +23,6 @@ pub enum Signal {
     Pause { port: PortId, class: u8 },
     /// It has room again.
     Resume { port: PortId, class: u8 },
-    /// A switch must send the packets that have begun to leave it.
-    Sweep,
     /// A [watched](Flag::Watched) packet is lost, or the answer to it.
     Lost { destination: EndpointId, sequence: u32, cause: Loss },
     /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
@@ -34,25 +32,11 @@ pub enum Signal {
     Telemetry(Record),
 }
 
-/// The number of a sweep's alarm. Those below are ports' wake-ups.
-const SWEEP: u32 = 1 << u16::BITS;
-
-impl warpsim_model::Event for Signal {
-    #[inline(always)]
-    fn as_alarm(&self) -> Option<u32> {
-        matches!(self, Self::Sweep).then_some(SWEEP)
-    }
-
-    #[inline(always)]
-    fn from_alarm(number: u32) -> Option<Self> {
-        (number == SWEEP).then_some(Self::Sweep)
-    }
-}
+impl warpsim_model::Event for Signal {}
 
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
-            Self::Sweep => 3,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,
             Self::Resume { .. } => 16,

@@ -136,7 +136,6 @@ impl<L: LinkLayer> Endpoint<L> {
                 self.on_close(source, closed, network, cx);
             }
             Signal::Telemetry(record) => sender.on_telemetry(record, network),
-            Signal::Sweep => return Err(L::event(*signal).unexpected_at("an endpoint")),
         }
         Ok(())
     }
