@@ -50,7 +50,9 @@ impl<M: Model> Turn<'_, M> {
     /// Runs the next quantum or event before `horizon`, if there is one. All that it ran is before the key that it returns.
     #[inline(always)]
     pub(super) fn run_next_before(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
-        let in_run = horizon.min(self.worker.last_real.next());
+        // LPs are advanced only through whole instants.
+        let last = self.worker.last_real;
+        let in_run = horizon.min(if self.model.advancer().is_some() { Key::at(last.time()) } else { last.next() });
         match self.run_quantum(in_run) {
             Taken::Quantum(limit) => Ok(Some(limit)),
             Taken::Nothing if in_run == horizon => Ok(None),

@@ -145,11 +145,11 @@ impl Model for Tickers {
         cx: &mut Context<Self>,
     ) -> Result<(), Impossible> {
         let before = ticker.next_tick;
-        if before == cx.now() {
-            self.tick(ticker, cx);
-        }
         if self.odd_one == Some(cx.me()) && cx.now() >= Time(5000) {
             ticker.past ^= 1;
+        }
+        if before == cx.now() {
+            self.tick(ticker, cx);
         }
         match event {
             Happening::Tick => {}
