@@ -57,6 +57,8 @@ const ID_MASK: u32 = (1 << ID_BITS) - 1;
 const KIND_MASK: u32 = 0b111 << ID_BITS;
 const CLASS_SHIFT: u32 = ID_BITS + 3;
 const LEG_SHIFT: u32 = ID_BITS + 6;
+/// It stands in an acknowledgement for the distance to its cumulative number.
+const WHOLE_PART: i16 = i16::MAX;
 
 /// All kinds but `Data` are control packets, which go ahead of data and are never paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,8 +144,19 @@ impl Frame {
     /// A cumulative number that is too far from it is understated, and later answers make up for that.
     #[inline]
     pub fn set_acknowledged(&mut self, packet: u32, cumulative: u32, bytes: u32) {
-        let ahead = (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), i16::MAX.into());
+        let ahead = (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), (WHOLE_PART - 1).into());
         (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
+    }
+
+    /// Makes an acknowledgement say only that all of its packet's part has come, and all earlier ones.
+    pub fn set_whole_part(&mut self) {
+        self.payload_or_offset = WHOLE_PART as u16;
+    }
+
+    /// Whether it [says that](Self::set_whole_part).
+    #[inline(always)]
+    pub fn is_for_whole_part(&self) -> bool {
+        self.payload_or_offset == WHOLE_PART as u16
     }
 
     /// How many switches it has crossed.
@@ -171,6 +184,13 @@ impl Frame {
         let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
         let is_narrow = IS_PLAIN || !overflows && self.header().is_some();
         is_narrow.then_some((header, move |header: &mut Header| header[WORD] = word))
+    }
+
+    /// All of a frame that has no extension, but for its input.
+    #[inline(always)]
+    pub fn narrow(self) -> Header {
+        let [header @ .., _]: [u32; 9] = zerocopy::transmute!(self);
+        header
     }
 
     /// It is `None` if the frame has an extension.
@@ -203,6 +223,15 @@ impl Frame {
         std::hint::select_unpredictable(self.kind() == Kind::Data, self.payload(), full) == full
             && self.header_on_link::<false>(1).is_some()
             && !self.has(Flag::Watched)
+    }
+
+    /// Whether it is a data packet between these ends that has the `full` payload and no flag, and has taken a shortest path.
+    #[inline(always)]
+    pub fn is_routine(&self, [source, destination]: [EndpointId; 2], full: u32) -> bool {
+        const CLASS_MASK: u32 = (Frame::CLASSES as u32 - 1) << CLASS_SHIFT;
+        self.source_and_kind & !CLASS_MASK == source.0
+            && self.destination_and_flags == destination.0
+            && self.payload() == full
     }
 
     /// Whether it goes from a connection's receiver back to its sender.
@@ -386,7 +415,7 @@ impl AnyPacket for Frame {
     #[inline(always)]
     fn from_header(port: u16, header: &Header) -> Option<Self> {
         let mut frame = Self { input: PortId(port), ..Self::new_zeroed() };
-        header.write_to_prefix(frame.as_mut_bytes()).ok()?;
+        frame.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
         Some(frame)
     }
 

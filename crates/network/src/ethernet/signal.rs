@@ -25,9 +25,14 @@ pub enum Signal {
     Resume { port: PortId, class: u8 },
     /// A [watched](Flag::Watched) packet is lost, or the answer to it.
     Lost { destination: EndpointId, sequence: u32, cause: Loss },
-    /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
-    /// bandwidth, like the manifest that opened it.
+    /// A sender has given up the part of a message that has this `first` packet; or if messages are recorded, it may have seen that
+    /// acknowledged. Like a manifest, this and the next two take no bandwidth.
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
+    /// The part that has this `first` packet goes on a connection which its receiver may have forgotten. That got busy with the
+    /// packet `since`, and has carried so many `bytes`.
+    Sequel { source: EndpointId, first: u32, since: u32, bytes: u32 },
+    /// The connection that got busy with this `first` packet has ended, and needs no more grants.
+    EndOfGrants { source: EndpointId, first: u32 },
     /// What a switch has added to one of this endpoint's packets.
     Telemetry(Record),
 }
@@ -37,10 +42,11 @@ impl warpsim_model::Event for Signal {}
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
+            Self::Sequel { .. } => 4,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,
             Self::Resume { .. } => 16,
-            Self::Close { .. } => 17,
+            Self::Close { .. } | Self::EndOfGrants { .. } => 17,
             Self::Telemetry(_) => 25,
         }
     }

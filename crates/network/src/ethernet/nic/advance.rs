@@ -47,18 +47,35 @@ impl Endpoint {
         cx: &mut Context<Ethernet>,
     ) -> Result<(), Impossible> {
         let frame = &mut Frame::new_zeroed();
-        while !cx.is_interrupted() {
-            let due = self.sender.wake_at.min(self.sender.timers.alarm());
-            if due <= frames.peek_time().unwrap_or(through) {
-                cx.set_time(due);
-                self.work(counter, network, cx)?;
-            } else if let Some((time, port, header)) = frames.next() {
-                cx.set_time(time);
+        self.prefetch_for_timers(through);
+        loop {
+            let unanswered = if cx.is_interrupted() { None } else { self.receive_run(frames, counter, network, cx) };
+            let next = if unanswered.is_some() { cx.now() } else { frames.peek_time().unwrap_or(through) };
+            self.work_through(next, counter, network, cx)?;
+            cx.set_time(next);
+            if let Some((connection, ref frame, packet)) = unanswered {
+                self.acknowledge(connection, (frame, packet), network, cx);
+            } else if !cx.is_interrupted()
+                && let Some((_, port, header)) = frames.next()
+            {
                 self.on_frame(frame.refill((port, header)), counter, network, cx)?;
             } else {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+    }
+
+    #[inline(always)]
+    fn work_through(&mut self, through: Time, counter: &mut impl Counter, network: &Network, cx: &mut Context<Ethernet>) -> Result<(), Impossible> {
+        loop {
+            let [start, alarm] = self.due();
+            if start.min(alarm) > through || cx.is_interrupted() {
+                return Ok(());
+            }
+            if start > alarm || !self.sender.send_run(through.min(alarm), counter, network, cx) {
+                cx.set_time(self.sender.wake_at.min(alarm));
+                self.work(counter, network, cx)?;
+            }
+        }
     }
 }

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Model, Portable, Time, ensure};
 
 use super::counter::{Counter, OneByOne};
-use super::incoming::{Incoming, Reception};
+use super::incoming::{Incoming, Reception, answer_to_forgotten};
 use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::{ConnectionId, Pacer};
-use super::receiver::{Closed, Receiver};
+use super::prefetch::TIMERS_AHEAD;
+use super::receiver::{Ended, Receiver};
 use super::sender::Sender;
 use super::table::{Handle, Listed};
 use super::terms_cache::TermsCache;
@@ -15,6 +16,7 @@ use super::timers::Timer;
 use crate::Network;
 use crate::endpoint::{HostState, out_of_band};
 use crate::ethernet::frame::{Flag, Frame, Kind, Signal};
+use crate::ethernet::port::Port;
 use crate::event::{Announcement, Event};
 use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
@@ -68,7 +70,7 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn on_data(
         &mut self,
         frame: &Frame,
@@ -132,9 +134,14 @@ impl<L: LinkLayer> Endpoint<L> {
                 sender.on_loss(destination, sequence, cause, cx);
             }
             Signal::Close { source, first, is_acknowledged } => {
-                let closed = self.receiver.close(source, first, is_acknowledged)?;
-                self.on_close(source, closed, network, cx);
+                let ended = self.receiver.close((source, first), is_acknowledged, (&mut sender.timers, cx.now()))?;
+                ended.inspect(|ended| self.record(source, ended, network, cx));
             }
+            Signal::Sequel { source, first, since, bytes } => {
+                let new = self.receiver.connections.find(source, first).filter(|(_, it)| it.first() == first);
+                new.into_iter().for_each(|(_, connection)| connection.continue_from(since, bytes));
+            }
+            Signal::EndOfGrants { source, first } => self.end_grants((source, first), cx.now(), network),
             Signal::Telemetry(record) => sender.on_telemetry(record, network),
         }
         Ok(())
@@ -144,7 +151,8 @@ impl<L: LinkLayer> Endpoint<L> {
     #[inline(never)]
     pub(super) fn on_alarm(&mut self, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         let Sender { timers, connections, .. } = &mut self.sender;
-        match timers.take(cx.now(), |handle| connections.peek(handle).is_none()) {
+        let is_wanted = |timer| !matches!(timer, Timer::Timeout(handle) if connections.peek(handle).is_none());
+        match timers.take(cx.now(), is_wanted) {
             Some(Timer::Timeout(connection)) => self.sender.on_timeout(connection, network, cx)?,
             Some(Timer::Pace(connection)) => self.sender.on_pace(connection, network, cx),
             Some(Timer::NextGrant(pacer)) => {
@@ -152,10 +160,13 @@ impl<L: LinkLayer> Endpoint<L> {
                 self.grant(pacer, network, cx);
             }
             Some(Timer::AckDue(connection)) => self.on_ack_due(connection, network, cx),
-            Some(Timer::EndOfGrants(connection)) => self.end_grants(connection, cx.now(), network),
+            Some(Timer::Shrink) => {
+                self.sender.connections.shrink();
+                self.receiver.connections.shrink();
+            }
             None => {}
         }
-        self.prefetch_for_alarm();
+        self.sender.timers.upcoming(Time::MAX).nth(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
         Ok(())
     }
 
@@ -207,6 +218,7 @@ impl<L: LinkLayer> Endpoint<L> {
             if kind == Kind::Data {
                 cx.observe(Observation::Duplicate);
             }
+            self.sender.send_control(&answer_to_forgotten(frame, design), frame.input, network, cx);
             return Ok(());
         };
         let (reception, answer) = connection.receive((frame, kind), packet, now, network);
@@ -218,16 +230,7 @@ impl<L: LinkLayer> Endpoint<L> {
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
-                let delivery = Delivery {
-                    time: now,
-                    latency: now - frame.sent(),
-                    payload: frame.payload(),
-                    hops: frame.hops(),
-                    link: self.sender.ports[frame.input.index()].link,
-                    leg: frame.leg(),
-                    measured: connection.is_measured,
-                };
-                counter.count_delivered(delivery, network, cx);
+                counter.count_delivered(delivery(frame, connection.is_measured, now, &self.sender.ports), network, cx);
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
@@ -246,6 +249,14 @@ impl<L: LinkLayer> Endpoint<L> {
         Ok(())
     }
 
+    /// Acknowledges a `packet` that a connection has taken.
+    #[inline(always)]
+    pub(super) fn acknowledge(&mut self, handle: Handle, packet: (&Frame, u32), network: &Network, cx: &mut Context<L>) {
+        if let Some(connection) = self.receiver.connections.get(handle) {
+            send_answer(packet, Kind::Ack, connection, &mut self.sender, network, cx);
+        }
+    }
+
     /// Answers a `packet` that completes its part or that may ask for grants, and hands over its message if that is whole.
     #[inline(never)]
     fn finish_reception(
@@ -257,7 +268,11 @@ impl<L: LinkLayer> Endpoint<L> {
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let design = network.nic();
-        let message = completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
+        let ended = completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
+        let message = ended.as_ref().filter(|it| it.delivered != Time::MAX).map(|it| it.manifest);
+        if let (Some(failed), None) = (&ended, message) {
+            self.record(frame.source(), failed, network, cx);
+        }
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
         connection.follow_waypoints(frame);
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
@@ -270,21 +285,22 @@ impl<L: LinkLayer> Endpoint<L> {
         {
             self.pacers.resize_with(pacers, Pacer::default);
             let pacer = &mut self.pacers[usize::from(place)];
-            pacer.on_packet(connection.id, frame, grants);
+            pacer.on_packet(connection.id(), frame, grants);
             if network.marking.is_some() && frame.kind() == Kind::Data && frame.has(Flag::Marked) {
                 pacer.on_mark(frame, cx.now(), grants);
             }
             if frame.asks_only_for_grants() {
-                answer = pacer.repeat_grants(connection.id, frame);
+                answer = pacer.repeat_grants(connection.id(), frame);
             }
             // A lasting connection may yet be given another message.
             if message.is_some() && connection.lane().is_none() {
-                pacer.end(connection.id, grants);
+                pacer.end(connection.id(), grants);
             }
         }
         if let Some(answer) = answer {
             self.sender.send_control(&answer, frame.input, network, cx);
         }
+        self.receiver.retire(handle, &mut self.sender.timers, cx.now());
         self.grant(place, network, cx);
         message.map_or(Ok(()), |it| self.host.on_message((frame.source(), it), &mut self.sender, network, cx))
     }
@@ -315,25 +331,18 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    fn on_close(&mut self, source: EndpointId, closed: Closed, network: &Network, cx: &mut Context<L>) {
-        let me = self.sender.id;
-        if let Some((manifest, delivered, is_acknowledged)) = closed.message {
-            let message = Message::new(source, me, manifest, delivered);
-            // Only the table of messages has a use for that.
-            let acknowledged = match is_acknowledged && network.recording.messages {
-                true => cx.now() - out_of_band::delay_ahead([source, me], network),
-                false => Time::MAX,
-            };
-            cx.observe(match delivered {
-                Time::MAX => Observation::Failed(message),
-                _ => Observation::Closed { message, acknowledged },
-            });
-        }
-        let Some(connection) = closed.connection.filter(|_| !self.pacers.is_empty()) else { return };
-        // How soon the notice has come depends on the network's shortest link, which no packet may take.
-        let [on_own_path, taken] =
-            [out_of_band::idle_delay, out_of_band::delay_ahead].map(|delay| delay([source, me], network));
-        self.sender.timers.set(cx.now() + on_own_path.saturating_sub(taken), Timer::EndOfGrants(connection));
+    #[cold]
+    fn record(&self, source: EndpointId, ended: &Ended, network: &Network, cx: &mut Context<L>) {
+        let (&Ended { manifest, delivered, is_acknowledged }, me) = (ended, self.sender.id);
+        let message = Message::new(source, me, manifest, delivered);
+        let acknowledged = match is_acknowledged {
+            true => cx.now() - out_of_band::delay_ahead([source, me], network),
+            false => Time::MAX,
+        };
+        cx.observe(match delivered {
+            Time::MAX => Observation::Failed(message),
+            _ => Observation::Closed { message, acknowledged },
+        });
     }
 
     fn end_grants(&mut self, connection: ConnectionId, now: Time, network: &Network) {
@@ -346,13 +355,20 @@ impl<L: LinkLayer> Endpoint<L> {
         }
     }
 
-    /// The messages that their senders have not closed.
+    /// The messages that have not come, or are yet to be recorded.
     pub fn open_messages(&self) -> impl Iterator<Item = Message> {
         self.receiver.open_messages(self.sender.id)
     }
 }
 
-#[inline(never)]
+/// That of a data packet which has come `now`, to one of these `ports`.
+#[inline(always)]
+pub(super) fn delivery(frame: &Frame, measured: bool, now: Time, ports: &[Port]) -> Delivery {
+    let (payload, hops, link) = (frame.payload(), frame.hops(), ports[frame.input.index()].link);
+    Delivery { time: now, latency: now - frame.sent(), payload, hops, link, leg: frame.leg(), measured }
+}
+
+#[inline(always)]
 fn send_answer<L: LinkLayer>(
     (frame, packet): (&Frame, u32),
     kind: Kind,

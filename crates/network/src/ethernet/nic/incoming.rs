@@ -37,25 +37,27 @@ pub struct Incoming {
     pub received: PacketSet,
     /// It means nothing while all that has come is acknowledged.
     held: HeldAck,
-    pub id: ConnectionId,
+    /// Its source, and the sequence numbers of its first packet here and at its sender.
+    source: EndpointId,
+    first: u32,
+    since: u32,
     lane: Option<Lane>,
     has_waypoints: bool,
     /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
     terms: Option<(ProfileId, Time)>,
-    /// Those that its sender has not closed.
+    /// From the first that has not come on.
     pub parts: PartQueue<Expected>,
 }
 
 /// What a receiver notes of a part.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-#[repr(C, packed(4))]
 pub struct Expected {
-    /// When the last of it came, or [`Time::MAX`].
-    pub delivered: Time,
     pub manifest: Manifest,
-    /// Whether its message was created in the measuring window, and whether that has other parts.
+    /// Whether its message was created in the measuring window, and whether the receiver keeps track of that apart.
     pub is_measured: bool,
-    pub is_spread: bool,
+    pub is_tracked: bool,
+    /// All of it, unless its sender has given it up.
+    pub has_come: bool,
 }
 
 /// An acknowledgement that waits for more packets to cover.
@@ -85,7 +87,7 @@ pub enum Reception {
 impl Listed for Incoming {
     #[inline(always)]
     fn peer(&self) -> EndpointId {
-        self.id.0
+        self.source
     }
 
     #[inline(always)]
@@ -95,7 +97,7 @@ impl Listed for Incoming {
 
     #[inline(always)]
     fn first(&self) -> u32 {
-        self.id.1
+        self.first
     }
 
     fn firsts(&self) -> impl Iterator<Item = u32> {
@@ -110,7 +112,9 @@ impl Incoming {
         Self {
             recent: part.span,
             is_measured: part.notes.is_measured,
-            id: (source, part.span.first),
+            source,
+            first: part.span.first,
+            since: part.span.first,
             lane,
             received: PacketSet::default(),
             bytes: 0,
@@ -125,7 +129,16 @@ impl Incoming {
         }
     }
 
-    /// The number of the packet with a `sequence` number, unless its sender has closed it, and so wants no answer.
+    /// Takes up where a connection left off that it has forgotten, which got busy with the packet `since` and had so many `bytes`.
+    pub fn continue_from(&mut self, since: u32, bytes: u32) {
+        (self.since, self.bytes, self.has_begun) = (since, bytes, true);
+    }
+
+    pub fn id(&self) -> ConnectionId {
+        (self.source, self.since)
+    }
+
+    /// The number of the packet with a `sequence` number, unless it has forgotten that.
     #[inline(always)]
     pub fn look_up(&mut self, sequence: u32) -> Option<u32> {
         self.recent.number_of(sequence).or_else(|| {
@@ -144,7 +157,7 @@ impl Incoming {
 
     /// Forgets its oldest part, and says whether it has others.
     #[inline]
-    pub fn close_oldest(&mut self) -> bool {
+    pub fn drop_oldest(&mut self) -> bool {
         let has_more = self.parts.pop();
         if self.recent.first < self.parts.oldest.span.first {
             (self.recent, self.is_measured) = (self.parts.oldest.span, self.parts.oldest.notes.is_measured);
@@ -158,7 +171,7 @@ impl Incoming {
         *self.terms.get_or_insert_with(|| {
             // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
             let way = Way { has_waypoints: self.has_waypoints, ..Way::default() };
-            let terms = known.get(([self.id.0, me], me), None, way, network);
+            let terms = known.get(([self.source, me], me), None, way, network);
             // The other half of what the timeout leaves is for queues.
             (terms.profile, Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2))
         })
@@ -194,11 +207,7 @@ impl Incoming {
             _ => Reception::Header,
         };
         if reception == Reception::New {
-            if self.unacknowledged == 0 {
-                self.held.first = now;
-            }
-            let bytes = frame.payload() + network.transport.header;
-            (self.bytes, self.unacknowledged) = (self.bytes.wrapping_add(bytes), self.unacknowledged + bytes);
+            self.count(frame.payload() + network.transport.header, now);
         }
         let is_missing =
             reception == Reception::OutOfOrder || kind == Kind::Trimmed && !self.received.contains(packet);
@@ -207,8 +216,7 @@ impl Incoming {
             true if kind != Kind::Data && frame.asks_only_for_grants() && !self.is_complete() => None,
             true if self.is_ack_due(frame, reception, design) => Some(Kind::Ack),
             true => {
-                let (sequence, entropy, plane) = (frame.sequence, frame.entropy, frame.input);
-                self.held = HeldAck { sequence, packet, entropy, plane, latest: now, ..self.held };
+                self.hold(frame, packet, now);
                 None
             }
             false if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then_some(Kind::Nack),
@@ -220,13 +228,45 @@ impl Incoming {
         (reception, answer)
     }
 
+    /// Whether it can take [routine](Self::receive_routine) packets.
+    #[inline(always)]
+    pub fn takes_runs(&self, design: &NicDesign) -> bool {
+        // Only selective acknowledgements are held. After a part's last packet a gap is noted, so no other completes that.
+        self.has_timer && !self.has_noted_gap && design.needs.grants.is_none()
+    }
+
+    /// As [`Self::receive`], for a [routine](Frame::is_routine) packet of so many `bytes`, if that is new and of the recent part.
+    /// Returns its number, and whether it draws an acknowledgement.
+    #[inline(always)]
+    pub fn receive_routine(&mut self, frame: &Frame, bytes: u32, now: Time, design: &NicDesign) -> Option<(u32, bool)> {
+        let packet = self.recent.number_of(frame.sequence).filter(|&packet| self.received.insert(packet))?;
+        self.count(bytes, now);
+        let is_due = self.unacknowledged >= design.ack_every;
+        if !is_due {
+            self.hold(frame, packet, now);
+        }
+        Some((packet, is_due))
+    }
+
+    #[inline(always)]
+    fn count(&mut self, bytes: u32, now: Time) {
+        if self.unacknowledged == 0 {
+            self.held.first = now;
+        }
+        (self.bytes, self.unacknowledged) = (self.bytes.wrapping_add(bytes), self.unacknowledged + bytes);
+    }
+
+    #[inline(always)]
+    fn hold(&mut self, frame: &Frame, packet: u32, now: Time) {
+        let (sequence, entropy, plane) = (frame.sequence, frame.entropy, frame.input);
+        self.held = HeldAck { sequence, packet, entropy, plane, latest: now, ..self.held };
+    }
+
     /// An acknowledgement of a `packet`, or a negative one.
     #[inline(always)]
     pub fn answer(&mut self, frame: &Frame, packet: u32, kind: Kind, design: &NicDesign) -> Frame {
-        let mut answer = frame.answer(kind);
+        let mut answer = blank_answer(frame, kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
-        answer.set(Flag::ByWaypoint, frame.has_waypoint());
-        answer.set(Flag::ByDetour, frame.leg() == Leg::Detour);
         if kind == Kind::Ack {
             self.unacknowledged = 0;
             if design.is_selective {
@@ -253,7 +293,7 @@ impl Incoming {
     /// The acknowledgement that it holds, and its plane.
     pub fn release_ack(&mut self, me: EndpointId, design: &NicDesign) -> Option<(Frame, PortId)> {
         let HeldAck { sequence, packet, entropy, plane, .. } = self.held()?;
-        let mut latest = Frame::new(Kind::Data, [self.id.0, me], sequence, entropy);
+        let mut latest = Frame::new(Kind::Data, [self.source, me], sequence, entropy);
         latest.set(Flag::Probe, true);
         Some((self.answer(&latest, packet, Kind::Ack, design), plane))
     }
@@ -270,4 +310,22 @@ impl Incoming {
             || frame.has(Flag::Marked)
             || self.unacknowledged >= design.ack_every
     }
+}
+
+#[inline(always)]
+fn blank_answer(frame: &Frame, kind: Kind) -> Frame {
+    let mut answer = frame.answer(kind);
+    answer.set(Flag::ByWaypoint, frame.has_waypoint());
+    answer.set(Flag::ByDetour, frame.leg() == Leg::Detour);
+    answer
+}
+
+/// The acknowledgement of a `frame` whose part has come and is forgotten.
+pub fn answer_to_forgotten(frame: &Frame, design: &NicDesign) -> Frame {
+    let mut ack = blank_answer(frame, Kind::Ack);
+    ack.set_whole_part();
+    if design.is_selective {
+        ack.set_map(0);
+    }
+    ack
 }

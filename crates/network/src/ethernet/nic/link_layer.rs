@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Model, Portable};
 
 use crate::ethernet::Event;
-use crate::ethernet::frame::{Frame, Signal};
+use crate::ethernet::frame::{Frame, Kind, Signal};
 use crate::ethernet::port::Port;
 use crate::{AnyNetwork, EthernetModel, Network};
 
@@ -24,12 +24,6 @@ pub trait LinkLayer: Debug + Serialize + DeserializeOwned + Portable {
     fn event(signal: Signal) -> <Self::Model as Model>::Event;
 
     fn send_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
-
-    /// The same for a [plain](Frame::is_plain) packet, at a plain port that is free.
-    #[inline(always)]
-    fn send_plain_data(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
-        self.send_data(uplink, frame, network, cx);
-    }
 
     fn send_control(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>);
 }
@@ -48,22 +42,24 @@ impl LinkLayer for Ethernet {
 
     #[inline(always)]
     fn send_data(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
-        port.send_data(frame, network, cx);
+        match port.is_plain() {
+            true => port.send_at_nic(*frame, None, network, cx),
+            false => send_with_care(port, *frame, network, cx),
+        }
     }
 
     #[inline(always)]
-    fn send_plain_data(
-        &mut self,
-        (_, port): Uplink,
-        frame: &Frame,
-        network: &Network,
-        cx: &mut Context<Self>,
-    ) {
-        port.send_data_from::<true>(cx.now(), frame, port.usual(network), network, cx);
+    fn send_control(&mut self, uplink: Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
+        self.send_data(uplink, frame, network, cx);
     }
+}
 
-    #[inline(always)]
-    fn send_control(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
-        port.send_control::<false>(frame, port.usual(network), network, cx);
+/// On a link that may lose it.
+#[cold]
+#[inline(never)]
+fn send_with_care(port: &mut Port, frame: Frame, network: &Network, cx: &mut Context<Ethernet>) {
+    match frame.kind() {
+        Kind::Data => port.send_data(&frame, network, cx),
+        _ => port.send_control::<false>(&frame, port.usual(network), network, cx),
     }
 }

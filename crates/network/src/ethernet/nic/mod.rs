@@ -35,6 +35,7 @@ mod plane_watch;
 mod prefetch;
 mod ready;
 mod receiver;
+mod runs;
 mod scheduler;
 mod scoreboard;
 mod send_queue;

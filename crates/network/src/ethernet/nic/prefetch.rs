@@ -1,6 +1,6 @@
 //! Bringing into the cache what a NIC is about to use. Each step reads only what the one before has fetched.
 
-use warpsim_model::{Packets, prefetch_one};
+use warpsim_model::{Packets, Time, prefetch_one};
 
 use super::endpoint::Endpoint;
 use super::link_layer::LinkLayer;
@@ -9,6 +9,9 @@ use crate::ethernet::Event;
 use crate::ethernet::frame::{Frame, Signal};
 use crate::event::Announcement;
 use crate::fabric::AnyPacket;
+
+/// A timer's connection is fetched so many timers ahead.
+pub(super) const TIMERS_AHEAD: usize = 2;
 
 impl Endpoint {
     /// Prefetches its ports and its latest connections, and says whether it has no others.
@@ -48,7 +51,7 @@ impl Endpoint {
             return;
         }
         sender.prefetch_next();
-        self.prefetch_for_alarm();
+        sender.timers.prefetch_upcoming();
         for frame in read(frames) {
             match frame.is_answer() {
                 true => sender.connections.prefetch_peer(frame.source()),
@@ -71,7 +74,7 @@ impl Endpoint {
         self.prefetch_connections();
         match *event {
             Event::Arrival(ref frame) => self.prefetch_entry(frame),
-            Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Close { source, .. }) => {
+            Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Sequel { source, .. }) => {
                 self.receiver.connections.prefetch_entry(source)
             }
             _ => self.sender.prefetch_next(),
@@ -80,13 +83,21 @@ impl Endpoint {
 }
 
 impl<L: LinkLayer> Endpoint<L> {
-    /// Prefetches the connection whose timer is the next.
+    /// Prefetches a timer's connection.
     #[inline(always)]
-    pub(super) fn prefetch_for_alarm(&self) {
-        match self.sender.timers.next() {
-            Some(Timer::AckDue(handle)) => self.receiver.connections.prefetch(handle),
-            Some(Timer::Pace(handle) | Timer::Timeout(handle)) => self.sender.connections.prefetch(handle),
-            _ => {}
+    pub(super) fn prefetch_for(&self, timer: Timer) {
+        match timer {
+            Timer::AckDue(handle) => self.receiver.connections.prefetch(handle),
+            Timer::Pace(handle) | Timer::Timeout(handle) => self.sender.connections.prefetch(handle),
+            Timer::NextGrant(_) | Timer::Shrink => {}
+        }
+    }
+
+    /// Prefetches those of the first few timers, if any is due up to the time `through`.
+    #[inline(always)]
+    pub(super) fn prefetch_for_timers(&self, through: Time) {
+        if self.sender.timers.alarm() <= through {
+            self.sender.timers.upcoming(through).take(TIMERS_AHEAD + 1).for_each(|timer| self.prefetch_for(timer));
         }
     }
 }

@@ -18,11 +18,11 @@ use crate::ethernet::port::Port;
 use crate::ids::PortId;
 use crate::report::Observation;
 
-const TURNS_AHEAD: usize = 2;
+const TURNS_AHEAD: usize = 3;
 
 impl<L: LinkLayer> Sender<L> {
     /// Sends what is due now, at the time that it has [noted](Self::wake_at).
-    #[inline(always)]
+    #[inline(never)]
     pub fn on_wake(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) {
         self.wake_at = Time::MAX;
         // Nearly always there is one link and one class, whose turn a routine packet has.
@@ -181,10 +181,7 @@ impl<L: LinkLayer> Sender<L> {
         }
         let frame =
             connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
-        match port.is_plain() {
-            true => self.link.send_plain_data((plane, port), &frame, network, cx),
-            false => self.link.send_data((plane, port), &frame, network, cx),
-        }
+        self.link.send_data((plane, port), &frame, network, cx);
         counter.count_sent(network, cx);
         self.note_sent((plane, nic.now), shape, network);
         self.rotate(queue);

@@ -125,6 +125,11 @@ impl SendQueue {
         is_short.then_some(part.notes.last.into())
     }
 
+    /// One past the last packet of the part that has a `packet`.
+    pub fn end_of_part(&self, packet: u32) -> u32 {
+        self.parts.with_number(packet).span.end()
+    }
+
     /// The size of all the packets before one that it holds, or before its end.
     #[inline(always)]
     pub fn bytes_before(&self, packet: u32) -> u64 {

@@ -6,22 +6,24 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::{Portable, Time, prefetch_at, prefetch_one};
 
 use super::part::Lane;
+use super::timers::{Timer, Timers};
 use crate::containers::capacity::ReleaseSpare;
 use crate::containers::flat_map::FlatMap;
 use crate::ids::EndpointId;
 
-/// An empty table keeps room for so many.
+/// An empty table keeps room for so many; and for more only for a while, since the next burst is often as large.
 const SPARE_SLOTS: usize = 4;
+const GRACE: Time = Time::from_ns(20_000);
 
 /// A connection's place in its table. A timer or a queue may hold one for longer than the connection is there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct Handle {
     /// How many the table had taken in before it.
-    serial: u32,
-    slot: u32,
+    pub serial: u32,
+    pub slot: u32,
 }
 
 /// What a table asks of a connection.
@@ -68,7 +70,7 @@ struct Recent {
 
 impl Default for Recent {
     fn default() -> Self {
-        Self { peer: EndpointId(u32::MAX), slot: 0 }
+        Self { peer: EndpointId(u32::MAX), slot: u32::MAX }
     }
 }
 
@@ -150,6 +152,12 @@ impl<C: Listed> Table<C> {
         self.at(slot)
     }
 
+    /// The one that was found last, if it is its peer's only one.
+    #[inline(always)]
+    pub fn recent(&mut self) -> Option<(Handle, &mut C)> {
+        self.at(self.recent.slot)
+    }
+
     #[inline(never)]
     fn search(&mut self, peer: EndpointId, sequence: u32) -> Option<u32> {
         if let Some(slot) = self.sole.get(peer.0) {
@@ -188,6 +196,10 @@ impl<C: Listed> Table<C> {
             self.slots.reserve_exact(1);
         }
         self.slots.push(Slot::Free { next: self.free + 1 });
+        if self.slots.len() + 1 < self.slots.capacity() {
+            let ahead = self.slots.as_ptr_range().end.wrapping_add(1);
+            (0..size_of::<Slot<C>>()).step_by(64).for_each(|offset| prefetch_at(ahead.wrapping_byte_add(offset)));
+        }
     }
 
     /// The slot for a part, which is the first free one if it needs a new connection.
@@ -197,7 +209,10 @@ impl<C: Listed> Table<C> {
         if self.crowds.as_ref().is_none_or(|crowds| crowds.get(peer.0).is_none()) {
             let slot = self.sole.entry(peer.0, || NonZeroU32::MIN.saturating_add(vacancy)).get() - 1;
             let other = (slot != vacancy).then(|| self.at(slot)).flatten().map(|(_, other)| other);
-            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else { return slot };
+            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else {
+                self.recent = Recent { peer, slot };
+                return slot;
+            };
             let crowd = Crowd::of(other, slot);
             self.crowds.get_or_insert_default().entry(peer.0, || crowd);
             self.sole.remove(peer.0);
@@ -233,18 +248,18 @@ impl<C: Listed> Table<C> {
 
     /// Drops a connection that has no part left.
     #[inline]
-    pub fn remove(&mut self, handle: Handle) {
+    pub fn remove(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         self.unlist(handle);
         self.slots[handle.slot as usize] = Slot::Free { next: self.free };
-        self.vacate(handle);
+        self.vacate(handle, timers, now);
     }
 
     /// The same, but it hands that over.
     #[inline(never)]
-    pub fn take(&mut self, handle: Handle) -> Option<C> {
+    pub fn take(&mut self, handle: Handle, timers: &mut Timers, now: Time) -> Option<C> {
         self.unlist(handle);
         let slot = std::mem::replace(&mut self.slots[handle.slot as usize], Slot::Free { next: self.free });
-        self.vacate(handle);
+        self.vacate(handle, timers, now);
         if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
     }
 
@@ -265,10 +280,19 @@ impl<C: Listed> Table<C> {
     }
 
     #[inline(always)]
-    fn vacate(&mut self, handle: Handle) {
+    fn vacate(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         (self.free, self.used) = (handle.slot, self.used - 1);
         if self.is_empty() && self.slots.len() > SPARE_SLOTS {
-            (self.slots, self.free) = (Vec::new(), 0);
+            self.slots.clear();
+            self.free = 0;
+            timers.set(now + GRACE, Timer::Shrink);
+        }
+    }
+
+    /// Gives back its memory, if it is still empty.
+    pub fn shrink(&mut self) {
+        if self.is_empty() {
+            self.slots.shrink_to_fit();
         }
     }
 
@@ -280,7 +304,7 @@ impl<C: Listed> Table<C> {
         self.used == 0
     }
 
-    /// The connection that was found last, or else any.
+    /// The [recent](Self::recent) one, for reading.
     #[inline(always)]
     pub fn latest(&self) -> Option<&C> {
         let slot = self.slots.get(self.recent.slot as usize)?;

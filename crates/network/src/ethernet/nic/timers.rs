@@ -1,21 +1,20 @@
 //! A NIC's timers. They are its own affair, and no events.
 //!
-//! Most connections end long before their timeout. So a distant timer first waits in a plain queue, and goes into the
-//! heap only if it is still wanted at the end of that.
+//! Most connections end long before their timeout, and a large heap misses the cache at each level. So a distant timer is
+//! only noted at its connection's slot, where the next connection's replaces it. A scan of those notes sorts the few that are near.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time, prefetch_at};
 
-use super::pacer::ConnectionId;
 use super::table::Handle;
-use crate::containers::capacity::ReleaseSpare;
 
-/// For how long a timeout waits in the queue. It is less than any default timeout, and more than most round trips.
-const PROBATION: Time = Time::from_ns(14_000);
-/// The heap may always keep room for so many.
+/// How far a scan looks ahead: at least, and for each note that it reads.
+const LEAST_REACH: Time = Time::from_ns(4000);
+const REACH_PER_NOTE: Time = Time::from_ns(8);
+/// A list may always keep room for so many.
 const SMALL: usize = 16;
 
 /// Those that are due at one time go off in this order.
@@ -23,14 +22,14 @@ const SMALL: usize = 16;
 pub enum Timer {
     /// What a receiver has not acknowledged on a connection may have waited long enough.
     AckDue(Handle),
-    /// A receiver stops granting to a connection that has closed.
-    EndOfGrants(ConnectionId),
     /// One of a receiver's pacers may give its next grant.
     NextGrant(u16),
     /// A connection's congestion control lets its next packet go.
     Pace(Handle),
     /// A connection's oldest unanswered packet may be overdue.
     Timeout(Handle),
+    /// A table that has been empty for a while gives back its memory.
+    Shrink,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -38,21 +37,44 @@ pub enum Timer {
 pub struct Timers {
     /// Nothing is due before this.
     alarm: Time,
-    heap: BinaryHeap<Reverse<(Time, Timer)>>,
-    queue: VecDeque<Waiting>,
+    /// Once it has had any.
+    lists: Option<Box<Lists>>,
 }
 
-/// A [`Timer::Timeout`].
+#[derive(Debug, Serialize, Deserialize, Portable)]
+#[repr(C)]
+struct Lists {
+    /// No note is due before the first; and all that were due before the second have been sorted.
+    next_scan: Time,
+    scanned_until: Time,
+    /// By slot: of [`Timer::AckDue`], and of [`Timer::Timeout`].
+    notes: [Vec<Note>; 2],
+    /// What the last scan has found, the earliest last.
+    sorted: Vec<(Time, Timer)>,
+    others: BinaryHeap<Reverse<(Time, Timer)>>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-struct Waiting {
-    until: Time,
+#[repr(C, packed(4))]
+struct Note {
     due: Time,
-    connection: Handle,
+    serial: u32,
+}
+
+impl Note {
+    const NONE: Self = Self { due: Time::MAX, serial: 0 };
 }
 
 impl Default for Timers {
     fn default() -> Self {
-        Self { alarm: Time::MAX, heap: BinaryHeap::new(), queue: VecDeque::new() }
+        Self { alarm: Time::MAX, lists: None }
+    }
+}
+
+impl Default for Lists {
+    fn default() -> Self {
+        let (notes, sorted, others) = Default::default();
+        Self { next_scan: Time::MAX, scanned_until: Time::ZERO, notes, sorted, others }
     }
 }
 
@@ -63,59 +85,134 @@ impl Timers {
         self.alarm
     }
 
-    #[inline(never)]
-    pub fn set(&mut self, due: Time, timer: Timer) {
-        self.heap.push(Reverse((due, timer)));
-        self.alarm = self.alarm.min(due);
-    }
-
-    /// Sets a connection's timeout `now`.
-    #[inline(never)]
-    pub fn set_timeout(&mut self, due: Time, connection: Handle, now: Time) {
-        let until = now.saturating_add(PROBATION);
-        if due < until {
-            return self.set(due, Timer::Timeout(connection));
-        }
-        self.queue.push_back(Waiting { until, due, connection });
-        self.alarm = self.alarm.min(until);
-    }
-
-    /// At its alarm, which is `now`: a timer that is due, if any is. It forgets the timeouts of connections that `have_ended`.
+    /// A connection may have only one timeout, and one timer for its acknowledgement.
     #[inline]
-    pub fn take(&mut self, now: Time, has_ended: impl Fn(Handle) -> bool) -> Option<Timer> {
-        if self.queue.front().is_some_and(|first| first.until <= now) {
-            while let Some(Waiting { due, connection, .. }) =
-                self.queue.pop_front_if(|it| it.until <= now || has_ended(it.connection))
-            {
-                if !has_ended(connection) {
-                    self.heap.push(Reverse((due, Timer::Timeout(connection))));
-                }
-            }
-            self.queue.release_spare();
+    pub fn set(&mut self, due: Time, timer: Timer) {
+        self.alarm = self.alarm.min(due);
+        let lists = self.lists.get_or_insert_default();
+        match timer {
+            Timer::AckDue(handle) if due >= lists.scanned_until => lists.note(0, handle, due),
+            Timer::Timeout(handle) if due >= lists.scanned_until => lists.note(1, handle, due),
+            _ => lists.others.push(Reverse((due, timer))),
         }
-        let first = self.next_in_heap().le(&now).then(|| self.heap.pop()).flatten();
-        if self.heap.capacity() > SMALL.max(8 * self.heap.len()) {
-            self.heap.shrink_to(SMALL.max(2 * self.heap.len()));
-        }
-        self.alarm = self.queue.front().map_or(Time::MAX, |first| first.until).min(self.next_in_heap());
-        first.map(|Reverse((_, timer))| timer)
     }
 
+    /// At its alarm, which is `now`: a timer that is due, if any is. It may drop those that are no longer `wanted`.
+    #[inline]
+    pub fn take(&mut self, now: Time, wanted: impl Fn(Timer) -> bool) -> Option<Timer> {
+        let lists = self.lists.get_or_insert_default();
+        if lists.next_scan <= now {
+            lists.scan(now, wanted);
+        }
+        let first = lists.first().filter(|&(due, _)| due <= now);
+        if first.is_some() && lists.sorted.pop_if(|last| Some(*last) == first).is_none() {
+            lists.others.pop();
+        }
+        self.alarm = lists.first().map_or(Time::MAX, |(due, _)| due).min(lists.next_scan);
+        if self.alarm == Time::MAX {
+            self.lists = None;
+        }
+        first.map(|(_, timer)| timer)
+    }
+
+    /// Those that will probably go off next, up to a time.
     #[inline(always)]
-    fn next_in_heap(&self) -> Time {
-        self.heap.peek().map_or(Time::MAX, |Reverse((due, _))| *due)
+    pub fn upcoming(&self, through: Time) -> impl Iterator<Item = Timer> {
+        let sorted = self.lists.iter().flat_map(|lists| lists.sorted.iter().rev());
+        sorted.take_while(move |&&(due, _)| due <= through).map(|&(_, timer)| timer)
     }
 
-    /// Prefetches where the next is, and where a timeout would go.
     #[inline(always)]
     pub fn prefetch(&self) {
-        self.heap.peek().inspect(|&first| prefetch_at(first));
-        self.queue.back().inspect(|&last| prefetch_at(std::ptr::from_ref(last).wrapping_add(2)));
+        self.lists.as_ref().inspect(|lists| warpsim_model::prefetch_one(&***lists));
     }
 
-    /// The one that will probably go off next.
+    /// Prefetches the next few, once it has been [prefetched](Self::prefetch) itself.
     #[inline(always)]
-    pub fn next(&self) -> Option<Timer> {
-        self.heap.peek().map(|Reverse((_, timer))| *timer)
+    pub fn prefetch_upcoming(&self) {
+        if let Some(last) = self.lists.as_ref().and_then(|lists| lists.sorted.last()) {
+            (0..3).for_each(|line| prefetch_at(std::ptr::from_ref(last).wrapping_byte_sub(64 * line)));
+        }
+    }
+}
+
+impl Lists {
+    #[inline]
+    fn note(&mut self, list: usize, Handle { serial, slot }: Handle, due: Time) {
+        let notes = &mut self.notes[list];
+        if notes.len() <= slot as usize {
+            notes.resize(slot as usize + 1, Note::NONE);
+        }
+        notes[slot as usize] = Note { due, serial };
+        self.next_scan = self.next_scan.min(due);
+    }
+
+    #[inline(always)]
+    fn first(&self) -> Option<(Time, Timer)> {
+        match (self.sorted.last(), self.others.peek()) {
+            (Some(&one), Some(&Reverse(other))) => Some(one.min(other)),
+            (one, other) => one.copied().or(other.map(|&Reverse(other)| other)),
+        }
+    }
+
+    #[inline(never)]
+    fn scan(&mut self, now: Time, wanted: impl Fn(Timer) -> bool) {
+        let reach = LEAST_REACH.max(REACH_PER_NOTE * self.notes.iter().map(|it| it.len() as u64).sum::<u64>());
+        (self.scanned_until, self.next_scan) = (now.saturating_add(reach), Time::MAX);
+        for (notes, timer) in self.notes.iter_mut().zip([Timer::AckDue, Timer::Timeout]) {
+            for (slot, note) in (0..).zip(notes.iter_mut()) {
+                if { note.due } < self.scanned_until {
+                    let Note { due, serial } = std::mem::replace(note, Note::NONE);
+                    self.sorted.push((due, timer(Handle { serial, slot })));
+                }
+                self.next_scan = self.next_scan.min(note.due);
+            }
+            while notes.pop_if(|note| { note.due } == Time::MAX).is_some() {}
+            release_spare(notes);
+        }
+        self.sorted.retain(|&(_, timer)| wanted(timer));
+        self.sorted.sort_unstable_by(|one, other| other.cmp(one));
+        release_spare(&mut self.sorted);
+    }
+}
+
+fn release_spare<T>(list: &mut Vec<T>) {
+    if list.capacity() > SMALL.max(16 * list.len()) {
+        list.shrink_to(SMALL.max(4 * list.len()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use warpsim_model::Random;
+
+    use super::*;
+
+    #[test]
+    fn timers_go_off_in_their_order_and_on_time_however_far_ahead_they_are_set() {
+        let (mut random, mut timers, mut expected) = (Random::new(1, 0), Timers::default(), BTreeSet::new());
+        let mut set = |timer, now: Time, timers: &mut Timers, expected: &mut BTreeSet<_>| {
+            let range = 1 << random.below(12);
+            let due = now + Time::from_ns(100 * random.below(range));
+            timers.set(due, timer);
+            expected.insert((due, timer));
+        };
+        for handle in (0..700).map(|slot| Handle { serial: slot + 5, slot }) {
+            for timer in [Timer::AckDue(handle), Timer::Pace(handle), Timer::Timeout(handle)] {
+                set(timer, Time::ZERO, &mut timers, &mut expected);
+            }
+        }
+        let mut taken = 0;
+        while let now @ Time(..u64::MAX) = timers.alarm() {
+            let Some(timer) = timers.take(now, |_| true) else { continue };
+            assert_eq!(expected.pop_first(), Some((now, timer)));
+            taken += 1;
+            if taken < 20_000 {
+                set(timer, now, &mut timers, &mut expected);
+            }
+        }
+        assert!(expected.is_empty() && timers.lists.is_none());
     }
 }

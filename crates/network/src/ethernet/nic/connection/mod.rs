@@ -429,6 +429,20 @@ impl Connection {
         self.granted.wrapping_add(demand as u32)
     }
 
+    /// Takes the acknowledgement of a `packet` that is [for its whole part](Frame::is_for_whole_part).
+    #[cold]
+    pub fn on_ack_of_part(&mut self, mut ack: Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+        let end = self.queue.end_of_part(packet);
+        ack.set_acknowledged(packet, end, self.queue.bytes_before(end) as u32);
+        self.on_ack(&ack, packet, nic)
+    }
+
+    /// Whether its receiver may have all that it has been given, and so have forgotten it.
+    #[inline(always)]
+    pub fn has_sent_all(&self) -> bool {
+        self.progress.unsent == self.queue.packets
+    }
+
     /// Takes the acknowledgement of a `packet`.
     #[inline(always)]
     pub fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
