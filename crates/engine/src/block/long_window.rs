@@ -118,6 +118,7 @@ impl<M: Model> Turn<'_, M> {
         let (enough, mut is_done) = (self.worker.work + self.setup.tuning.safe_stretch, own.has_stopped);
         while !is_done && self.worker.work < enough {
             let (horizon, before) = (self.plan.horizon.min(window.end()), self.worker.activity.processed);
+            let work_before = self.worker.work;
             let Some(reached) = self.run_next_before(horizon)? else {
                 is_done = true;
                 break;
@@ -127,7 +128,8 @@ impl<M: Model> Turn<'_, M> {
             self.worker.activity.in_long_windows += events;
             (own.processed, own.steps) = (own.processed + events, own.steps + 1);
             let report = &mut self.output.report.window;
-            report.front = report.front.max(if events > 0 { reached } else { Key::ZERO });
+            // Wake-ups are work, though they are not counted as events.
+            report.front = report.front.max(if self.worker.work > work_before { reached } else { Key::ZERO });
             if !self.worker.outgoing.is_empty() {
                 self.post_outgoing();
             }
