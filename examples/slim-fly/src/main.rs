@@ -1,7 +1,8 @@
-//! warpsim, with four more kinds. See `docs/tutorial-extending.md`.
+//! warpsim, with five more kinds. See `docs/tutorial-extending.md`.
 
 mod flowlet;
 mod halo;
+mod rehash;
 mod slim_fly;
 mod swift;
 
@@ -13,6 +14,7 @@ fn main() -> std::process::ExitCode {
         .routing("flowlet", flowlet::ABOUT, flowlet::Flowlets::new)
         .traffic("halo", halo::ABOUT, halo::Halo::new)
         .congestion_control("swift", swift::ABOUT, swift::Swift::new)
+        .load_balancing("rehash", rehash::ABOUT, rehash::Rehash::new)
         .install();
     warpsim::main(&[warpsim::network()])
 }

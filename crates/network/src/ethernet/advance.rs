@@ -7,7 +7,7 @@
 use warpsim_model::{Advance, Impossible, Packets, Time};
 
 use super::device::Device;
-use super::nic::counter::{Counter, OneByOne, Summing};
+use super::nic::counter::{Counter, Summing};
 use super::{Context, Event};
 use crate::ids::PortId;
 use crate::{EthernetModel, Network};
@@ -96,7 +96,7 @@ impl Device {
         match self {
             _ if links.min(timers) > cx.now() => Ok(()),
             Self::Switch(switch) => switch.advance_in_order(&mut Packets::default(), cx.now(), network, cx),
-            Self::Endpoint(it) => it.advance(&mut Packets::default(), cx.now(), &mut OneByOne, network, cx),
+            Self::Endpoint(endpoint) => endpoint.work_now(network, cx),
         }
     }
 

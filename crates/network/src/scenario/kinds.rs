@@ -1,15 +1,16 @@
-//! The topologies, routing rules, traffic patterns and congestion controls that this program has.
+//! The topologies, routing rules, traffic patterns, congestion controls and load balancers that this program has.
 
 use std::sync::OnceLock;
 
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
+use crate::balancing::{Balancer, LoadBalancing};
 use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, hpcc, nscc, rccc, swift};
 use crate::routing::rules::{adaptive, destination, minimal, progressive, spray, two_choices, ugal, valiant};
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
-use crate::scenario::key_set::{Both, KeySet};
+use crate::scenario::key_set::{Both, KeySet, NoKeys};
 use crate::scenario::registry::{Given, Registry};
 use crate::state::{self, StateType};
 use crate::topology::{
@@ -20,6 +21,7 @@ use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
 use crate::traffic::job::{inference, repeated, stencil, training};
 use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, imported, rpc};
 
+type BuildBalancer = dyn Fn(&Given) -> Result<LoadBalancing, Invalid> + Send + Sync;
 type BuildControl =
     dyn Fn(&Given, &congestion::Blueprint) -> Result<Box<dyn AnyControl>, Invalid> + Send + Sync;
 type BuildPattern =
@@ -28,7 +30,8 @@ type BuildTopology =
     dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
 type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>, Invalid> + Send + Sync;
 
-/// The values that the `kind` of `[topology]`, `[routing]`, `[[traffic]]` and `transport.congestion_control` can have.
+/// The values that the `kind` of `[topology]`, `[routing]`, `[[traffic]]`, `transport.congestion_control` and
+/// `transport.load_balancing` can have.
 ///
 /// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
 /// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
@@ -38,7 +41,8 @@ pub struct Kinds {
     pub(crate) rules: Registry<BuildRule>,
     pub(crate) patterns: Registry<BuildPattern>,
     pub(crate) controls: Registry<BuildControl>,
-    /// The names of those that [read telemetry](Control::READS_TELEMETRY).
+    pub(crate) balancers: Registry<BuildBalancer>,
+    /// The names of the controls that [read telemetry](Control::READS_TELEMETRY).
     pub(crate) telemetry_readers: Vec<&'static str>,
     states: Vec<StateType>,
 }
@@ -53,6 +57,7 @@ impl Kinds {
             rules: Registry::new("The rule.", Some("minimal")),
             patterns: Registry::new("The pattern.", None),
             controls: Registry::new("The algorithm.", None),
+            balancers: Registry::new("The rule.", None),
             telemetry_readers: Vec::new(),
             states: Vec::new(),
         }
@@ -99,6 +104,9 @@ impl Kinds {
         .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .congestion_control("hpcc", hpcc::ABOUT, hpcc::Hpcc::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
+        .balancer("ecmp", "Always the same, so that a connection keeps to one path.", || LoadBalancing::Ecmp)
+        .balancer("oblivious", "Each once in a round, in an order that changes from round to round.", || LoadBalancing::Oblivious)
+        .balancer("reps", "One that has lately come back unmarked, or else a random one.", || LoadBalancing::Reps)
         .marked_built_in()
     }
 
@@ -108,6 +116,12 @@ impl Kinds {
         self.rules.mark_built_in();
         self.patterns.mark_built_in();
         self.controls.mark_built_in();
+        self.balancers.mark_built_in();
+        self
+    }
+
+    fn balancer(mut self, name: &'static str, about: &'static str, new: fn() -> LoadBalancing) -> Self {
+        self.balancers.add::<NoKeys>(name, about, Box::new(move |_| Ok(new())));
         self
     }
 
@@ -180,6 +194,19 @@ impl Kinds {
         self
     }
 
+    /// Adds a value of `transport.load_balancing`.
+    pub fn load_balancing<K: KeySet + 'static, B: Balancer + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K) -> Result<B, Invalid>,
+    ) -> Self {
+        let build: Box<BuildBalancer> = Box::new(move |given| Ok(LoadBalancing::Own(Box::new(new(given.parse()?)?))));
+        self.balancers.add::<K>(name, about, build);
+        self.states.push(StateType::of::<B::State>());
+        self
+    }
+
     /// Makes these the kinds of every [`Network`](crate::Network) in this program. Call it first thing in `main`,
     /// since hosts and workers start there too. A program that does not has the built-in kinds.
     ///
@@ -208,6 +235,9 @@ impl Kinds {
                 .check_choice(control)
                 .map_err(|error| error.within("congestion_control").within("transport"))?;
         }
+        if let Some(balancer) = &given.transport.load_balancing {
+            self.balancers.check_choice(balancer).map_err(|error| error.within("load_balancing").within("transport"))?;
+        }
         for (number, entry) in given.traffic.iter().enumerate() {
             self.patterns.check(entry).map_err(|error| error.within(number).within("traffic"))?;
         }
@@ -219,6 +249,7 @@ impl Kinds {
         self.topologies.describe(&mut tables["topology"]);
         self.rules.describe(&mut tables["routing"]);
         self.controls.describe_choice(&mut tables["transport"]["properties"]["congestion_control"]);
+        self.balancers.describe_choice(&mut tables["transport"]["properties"]["load_balancing"]);
         self.patterns.describe(&mut tables["traffic"]["items"]);
     }
 }

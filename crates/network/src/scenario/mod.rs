@@ -312,7 +312,7 @@ pub struct Transport {
     pub base_rtt: Option<Time>,
     /// For `uet`, `roce`: how a connection picks each packet's entropy, which switches hash. Default: `reps` under `uet`, and
     /// `ecmp` under `roce`.
-    pub load_balancing: Option<LoadBalancing>,
+    pub load_balancing: Option<KindChoice>,
     /// For `uet`, `roce`: how many entropies a connection has. Default: `65536`.
     pub entropies: Option<u64>,
     /// For `uet`, `roce`: after a timeout, REPS keeps to the entropies that it knows for so long. Default: `"10ms"`.
@@ -340,17 +340,6 @@ pub enum Connections {
 pub enum NamedConnections {
     /// Each message has a path and a congestion state of its own.
     PerMessage,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum LoadBalancing {
-    /// Always the same, so that a connection keeps to one path.
-    Ecmp,
-    /// Each once in a round, in an order that changes from round to round.
-    Oblivious,
-    /// One that has lately come back unmarked, or else a random one.
-    Reps,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]

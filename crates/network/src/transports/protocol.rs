@@ -4,7 +4,7 @@ use warpsim_model::Bytes;
 
 use crate::congestion::Protocol;
 use crate::scenario::registry::{KindChoice, KindTable};
-use crate::scenario::{self, LoadBalancing, RouterKind, Scenario};
+use crate::scenario::{self, RouterKind, Scenario};
 
 /// Which of the NIC's mechanisms a transport uses. It is asked only while a network is built, so it costs a packet nothing.
 pub trait TransportProtocol: Sync {
@@ -21,7 +21,7 @@ pub trait TransportProtocol: Sync {
     }
 
     /// The default of `transport.load_balancing`.
-    fn load_balancing(&self) -> LoadBalancing;
+    fn load_balancing(&self) -> &'static str;
 
     fn retransmission(&self, given: &scenario::Transport) -> Retransmission;
 

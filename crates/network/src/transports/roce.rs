@@ -4,7 +4,7 @@ use warpsim_model::Bytes;
 
 use super::protocol::{Retransmission, TransportProtocol};
 use crate::congestion::Protocol;
-use crate::scenario::{self, LoadBalancing, Recovery, RouterKind};
+use crate::scenario::{self, Recovery, RouterKind};
 
 pub struct Roce;
 
@@ -21,8 +21,8 @@ impl TransportProtocol for Roce {
         }
     }
 
-    fn load_balancing(&self) -> LoadBalancing {
-        LoadBalancing::Ecmp
+    fn load_balancing(&self) -> &'static str {
+        "ecmp"
     }
 
     fn retransmission(&self, given: &scenario::Transport) -> Retransmission {

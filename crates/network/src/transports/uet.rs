@@ -4,7 +4,7 @@ use warpsim_model::Bytes;
 
 use super::protocol::{Retransmission, TransportProtocol};
 use crate::congestion::Protocol;
-use crate::scenario::{self, LoadBalancing, RouterKind};
+use crate::scenario::{self, RouterKind};
 
 const DEFAULT_ACK_EVERY: Bytes = Bytes(16_384);
 
@@ -19,8 +19,8 @@ impl TransportProtocol for UltraEthernet {
         "nscc"
     }
 
-    fn load_balancing(&self) -> LoadBalancing {
-        LoadBalancing::Reps
+    fn load_balancing(&self) -> &'static str {
+        "reps"
     }
 
     fn retransmission(&self, _: &scenario::Transport) -> Retransmission {

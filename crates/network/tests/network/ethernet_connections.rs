@@ -200,3 +200,41 @@ fn and_makes_up_for_a_loss_that_is_far_behind() {
         assert!(outcome.delivered_everything() && outcome.count("packets/dropped") > 0, "{transport}");
     }
 }
+
+/// Each loses packets and answers, and has messages that follow others closely on their connections.
+fn lossy_designs() -> impl Iterator<Item = Study> {
+    let lossy = roce()
+        .with("topology.radix = 4\nlinks.loss = 0.03\ntransport.retransmit_after = '20us'\noutput.records = []")
+        .traffic("kind = 'uniform', size = '10kB', messages = 60, load = 0.3");
+    let grants = format!("{UET}\ntransport.congestion_control = 'rccc'");
+    let transports = ["", "transport.recovery = 'selective'", UET, &grants].map(|keys| lossy.with(keys));
+    let connections = ["", "transport.connections = 2", PER_MESSAGE];
+    transports.into_iter().flat_map(move |study| connections.map(|keys| study.with(keys)))
+}
+
+#[test]
+fn a_receiver_that_has_forgotten_a_message_acknowledges_its_copies_and_delivers_it_once() {
+    for study in lossy_designs() {
+        let outcome = study.with("transport.max_retries = 50").check();
+        assert!(outcome.count("packets/duplicates") > 0 && outcome.delivered_everything(), "{study}");
+        let received = outcome.rows("endpoints", ["bytes_received"]).into_iter().flatten();
+        assert_eq!(received.sum::<u64>(), 8 * 60 * 10_000, "{study}");
+        // A sender that was never answered would use up all its retries.
+        assert!(outcome.count("packets/retransmitted") < 2 * outcome.count("packets/delivered"), "{study}");
+        let recorded = study.with("transport.max_retries = 50\noutput.records = ['messages']").run();
+        let times = recorded.rows("messages", ["delivered_ps", "acknowledged_ps"]);
+        assert!(times.iter().all(|&[delivered, acknowledged]| (delivered..u64::MAX).contains(&acknowledged)));
+    }
+}
+
+#[test]
+fn recording_messages_changes_no_figure_even_if_some_are_given_up() {
+    for study in lossy_designs().map(|study| study.with("transport.max_retries = 0")) {
+        let (plain, recorded) = (study.run(), study.with("output.records = ['messages']").run());
+        assert!(plain.count("messages/failed") > 0, "{study}");
+        assert_eq!(plain.json, recorded.json, "{study}");
+        let delivered = recorded.rows("messages", ["delivered_ps"]).into_iter().flatten();
+        let failed = delivered.clone().filter(|&time| time == u64::MAX).count() as u64;
+        assert_eq!([delivered.count() as u64, failed], [8 * 60, plain.count("messages/failed")], "{study}");
+    }
+}

@@ -192,6 +192,14 @@ fn a_receiver_grants_all_its_planes_and_each_no_more_than_it_carries() {
 }
 
 #[test]
+fn a_flood_with_a_connection_in_each_plane_loses_only_its_first_windows() {
+    let study = fabric().with(RCCC).with("topology.planes = 4\ntransport.load_balancing = 'ecmp'");
+    let [short, long] = ["512KiB", "2MiB"].map(|size| flood(&study, 16, size).run());
+    assert!(slowdown(&long) < 0.27, "{}", slowdown(&long));
+    assert_near(long.real("packets/trimmed"), short.real("packets/trimmed"), 0.2);
+}
+
+#[test]
 fn the_base_round_trip_is_that_of_the_longest_path() {
     // The first endpoint is in the middle of this line.
     let line = "1,0\n0,2\n2,3\n1,4\n";

@@ -131,6 +131,19 @@ fn swift_fills_a_flooded_link_with_few_trims_however_it_is_run() {
 }
 
 #[test]
+fn its_load_balancer_parts_flows_that_have_met_however_it_is_run() {
+    let program = Program::at(&PROGRAM, &locate("examples/ethernet.toml"));
+    let run = |patience: u32, way: &str| {
+        let flows = "--lenient --set traffic=[{kind=\"permutation\",size=\"2MiB\",messages=1,arrivals=\"together\"}]";
+        program.run(&format!("{way} {flows} --set transport.load_balancing={{kind=\"rehash\",patience={patience}}}"))
+    };
+    let (moving, staying) = (run(2, "--sequential"), run(1_000_000, "--sequential"));
+    assert_eq!(figure(&staying, "packets/reordered"), 0.0);
+    assert!(figure(&moving, "message_latency_ps/mean") < 0.95 * figure(&staying, "message_latency_ps/mean"));
+    assert_eq!(run(2, "--workers 3 --optimism unbounded").result(), moving.result());
+}
+
+#[test]
 fn its_keys_are_in_the_schema_and_its_errors_name_them() {
     let schema: Value = serde_json::from_str(&command("schema").1).unwrap();
     assert_eq!(schema["properties"]["routing"]["properties"]["entries"]["default"], 4096);

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
 use super::ready::Shape;
+use crate::balancing::{self, LoadBalancing};
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::ethernet::frame::Frame;
@@ -14,7 +15,8 @@ use crate::ids::EndpointId;
 use crate::link_layer::link::{LinkKind, Tier};
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::kinds::Kinds;
-use crate::scenario::{Connections, LoadBalancing, RouterKind, Scenario};
+use crate::scenario::registry::KindChoice;
+use crate::scenario::{Connections, RouterKind, Scenario};
 use crate::transports::{Retransmission, TransportProtocol};
 
 const KEYS: Keys = Keys("transport");
@@ -51,7 +53,7 @@ pub struct NicDesign {
     /// What it needs, and the window, on the longest path from the fastest link.
     pub needs: Needs,
     pub window: Bytes,
-    pub load_balancing: LoadBalancing,
+    pub(crate) load_balancing: LoadBalancing,
     pub entropies: u32,
     /// For how long REPS keeps to the entropies that it knows, after a timeout.
     pub freeze: Time,
@@ -145,8 +147,10 @@ impl NicDesign {
         let (protocol, retransmission) = (transport.family(), transport.retransmission(given));
         let is_selective = retransmission != Retransmission::GoBackN;
         let keeps_within_window = retransmission == Retransmission::SelectiveWithinWindow;
-        let load_balancing = given.load_balancing.unwrap_or(transport.load_balancing());
-        let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
+        let chosen = given.load_balancing.clone().unwrap_or(KindChoice::named(transport.load_balancing()));
+        let (balancer, keys) = Kinds::installed().balancers.select(&chosen.table, balancing::KEYS)?;
+        let load_balancing = (balancer.build)(&keys)?;
+        let (packet, is_sprayed) = (parts.transport.largest_packet(), !matches!(load_balancing, LoadBalancing::Ecmp));
         let links_of_flow = if is_sprayed { parts.planes.into() } else { 1 };
         let given_window = given
             .window
@@ -202,7 +206,7 @@ impl NicDesign {
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
-        if given.freeze_for.is_some() && load_balancing != LoadBalancing::Reps {
+        if given.freeze_for.is_some() && !matches!(load_balancing, LoadBalancing::Reps) {
             inputs.ignore("transport.freeze_for", "the load balancing is not \"reps\"");
         }
         let entropies = KEYS.within("entropies", given.entropies.unwrap_or(ENTROPIES), 1..=ENTROPIES)?;
@@ -342,7 +346,7 @@ impl NicDesign {
     /// Whether a flow's packets go into all planes.
     #[inline(always)]
     pub fn is_sprayed(&self) -> bool {
-        self.load_balancing != LoadBalancing::Ecmp
+        !matches!(self.load_balancing, LoadBalancing::Ecmp)
     }
 }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Random, Time};
 
-use crate::scenario::LoadBalancing;
+use crate::balancing::{Echo, LoadBalancing};
+use crate::state::AnyState;
 
 /// How many entropies REPS remembers.
 const CACHED: u8 = 8;
@@ -15,12 +16,14 @@ pub fn plane_of(entropy: u16, planes: usize) -> usize {
 }
 
 /// A flow's choice of entropies in one plane. They are numbered from 0.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub enum Entropies {
     /// Always the first.
     Ecmp,
     Oblivious(Permutation),
     Reps(RepsCache),
+    /// The state of a program's own [`Balancer`](crate::balancing::Balancer).
+    Own(Box<AnyState>),
 }
 
 /// A walk that visits each value once, by a step that has no factor in common with their count.
@@ -44,8 +47,10 @@ pub struct RepsCache {
 }
 
 impl Entropies {
-    pub fn new(load_balancing: LoadBalancing) -> Self {
-        match load_balancing {
+    #[inline(always)]
+    pub(crate) fn new(rule: &LoadBalancing, now: Time) -> Self {
+        match rule {
+            LoadBalancing::Own(own) => Self::Own(Box::new(own.start(now))),
             LoadBalancing::Ecmp => Self::Ecmp,
             LoadBalancing::Oblivious => Self::Oblivious(Permutation::default()),
             LoadBalancing::Reps => Self::Reps(RepsCache::default()),
@@ -54,9 +59,13 @@ impl Entropies {
 
     /// The next of `count` values. The flow may be `frozen_until` some time after a timeout.
     #[inline(always)]
-    pub fn next(&mut self, count: u32, [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
+    pub(crate) fn next(&mut self, (rule, count): (&LoadBalancing, u32), [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
         match self {
             Self::Ecmp => 0,
+            Self::Own(state) => {
+                std::hint::cold_path();
+                if let LoadBalancing::Own(own) = rule { own.choose(state, count, now, random) } else { 0 }
+            }
             Self::Oblivious(round) => round.next(count, random),
             Self::Reps(cache) => {
                 cache.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16)
@@ -64,16 +73,28 @@ impl Entropies {
         }
     }
 
-    /// Has REPS try new entropies until one comes back, even while it is frozen.
-    pub fn forget(&mut self) {
-        if let Self::Reps(cache) = self {
-            *cache = RepsCache::default();
+    /// Notes a timeout. If it `is_repeated`, the paths that a frozen flow keeps to may all be dead, so REPS tries new entropies until
+    /// one comes back.
+    pub(crate) fn on_timeout(&mut self, rule: &LoadBalancing, is_repeated: bool, now: Time) {
+        match (self, rule) {
+            (Self::Reps(cache), _) if is_repeated => *cache = RepsCache::default(),
+            (Self::Own(state), LoadBalancing::Own(own)) => own.on_timeout(state, now),
+            _ => {}
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn on_echo(&mut self, rule: &LoadBalancing, echo: Echo) {
+        match (&mut *self, rule) {
+            (Self::Own(state), LoadBalancing::Own(own)) => own.on_echo(state, echo),
+            _ if echo.is_congested => {}
+            _ => self.recycle(echo.entropy),
         }
     }
 
     /// Notes that a packet with this entropy has crossed the fabric unmarked.
     #[inline(always)]
-    pub fn recycle(&mut self, entropy: u16) {
+    fn recycle(&mut self, entropy: u16) {
         if let Self::Reps(RepsCache { ring, end, unused, stored, .. }) = self {
             ring[usize::from(*end % CACHED)] = entropy;
             (*end, *unused, *stored) =
@@ -127,7 +148,7 @@ mod tests {
         for count in [1, 2, 12, 64, 1 << 16] {
             let mut entropies = Entropies::Oblivious(Permutation::default());
             let mut round =
-                || Vec::from_iter((0..count).map(|_| u32::from(entropies.next(count, THAWED, random))));
+                || Vec::from_iter((0..count).map(|_| u32::from(entropies.next((&LoadBalancing::Oblivious, count), THAWED, random))));
             let (mut first, second) = (round(), round());
             assert!(count < 12 || first != second);
             first.sort_unstable();
@@ -139,7 +160,7 @@ mod tests {
     fn reps_reuses_the_last_eight_oldest_first_and_keeps_to_them_while_frozen() {
         let (mut entropies, random) = (Entropies::Reps(RepsCache::default()), &mut Random::new(1, 0));
         (100..110).for_each(|entropy| entropies.recycle(entropy));
-        let mut draw = |times| Vec::from_iter((0..9).map(|_| entropies.next(1, times, random)));
+        let mut draw = |times| Vec::from_iter((0..9).map(|_| entropies.next((&LoadBalancing::Reps, 1), times, random)));
         assert_eq!(draw(THAWED), [102, 103, 104, 105, 106, 107, 108, 109, 0]);
         assert!(draw([Time(5), Time(6)]).iter().all(|entropy| (102..110).contains(entropy)));
     }

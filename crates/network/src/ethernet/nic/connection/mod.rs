@@ -20,6 +20,7 @@ use super::send_queue::SendQueue;
 use super::table::Listed;
 use super::terms_cache::TermsCache;
 use crate::Network;
+use crate::balancing::Echo;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
 use crate::ethernet::path::{Detour, Way};
@@ -107,13 +108,13 @@ pub struct Congestion {
 impl Congestion {
     #[inline(always)]
     fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
-        let entropies = Entropies::new(nic.design.load_balancing);
+        let entropies = || Entropies::new(&nic.design.load_balancing, nic.now);
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
-        let other_planes = vec![entropies; others].into();
+        let other_planes = if others > 0 { (0..others).map(|_| entropies()).collect() } else { Box::default() };
         let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
         Self {
             control: nic.design.profile(profile).control.start(nic.now),
-            entropies,
+            entropies: entropies(),
             other_planes,
             frozen_until: Time::ZERO,
             watch,
@@ -417,7 +418,7 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let times = [nic.now, self.congestion.frozen_until];
-        let entropy = self.congestion.entropies(plane).next(nic.design.entropies, times, random);
+        let entropy = self.congestion.entropies(plane).next((&nic.design.load_balancing, nic.design.entropies), times, random);
         Frame::new(kind, [nic.me, self.destination], sequence, self.first_entropy.wrapping_add(entropy))
     }
 
@@ -456,7 +457,7 @@ impl Connection {
             Recovery::Selective(board) => board.on_ack((ack, packet), progress, queue, now)?,
             Recovery::GoBackN(state) => state.on_ack((ack, packet), progress, queue, now)?,
         };
-        self.recycle_entropy(ack);
+        self.echo(ack, ack.has(Flag::Marked), feedback.round_trip, nic);
         if let (Some(watch), Some(round_trip)) = (&mut self.congestion.watch, feedback.round_trip) {
             watch.note_carried(ack.input.index(), now - round_trip);
         }
@@ -528,9 +529,7 @@ impl Connection {
         feedback.round_trip = self.on_present_path(feedback, now).map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.
-        if nack.has(Flag::TrimmedAtLastHop) {
-            self.recycle_entropy(nack);
-        }
+        self.echo(nack, nack.has(Flag::Marked) || !nack.has(Flag::TrimmedAtLastHop), None, nic);
     }
 
     pub fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
@@ -550,12 +549,13 @@ impl Connection {
         nic.now
     }
 
-    /// Of an `answer` to a packet that has crossed the fabric.
+    /// Tells its load balancer of an `answer`, unless that says nothing of a data packet's path.
     #[inline(always)]
-    fn recycle_entropy(&mut self, answer: &Frame) {
-        if !(answer.has(Flag::Marked) || answer.has(Flag::Probe)) {
+    fn echo(&mut self, answer: &Frame, is_congested: bool, round_trip: Option<Time>, nic: NicContext) {
+        if !answer.has(Flag::Probe) {
             let entropy = answer.entropy.wrapping_sub(self.first_entropy);
-            self.congestion.entropies(answer.input.index()).recycle(entropy);
+            let echo = Echo { now: nic.now, entropy, is_congested, round_trip };
+            self.congestion.entropies(answer.input.index()).on_echo(&nic.design.load_balancing, echo);
         }
     }
 

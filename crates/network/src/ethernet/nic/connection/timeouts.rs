@@ -6,7 +6,6 @@ use super::{Connection, FormerTimeout, NicContext, Recovery, WaitsFor};
 use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
 use crate::ethernet::nic::design::Terms;
-use crate::ethernet::nic::entropy::Entropies;
 use crate::ethernet::nic::feedback::Progress;
 use crate::ethernet::nic::go_back_n::GoBackN;
 use crate::scenario::keys::LONGEST_DELAY;
@@ -143,10 +142,10 @@ impl Connection {
         if overdue.timeouts.max(self.probes) > design.max_retries {
             return Ok(Expiry::GiveUp);
         }
-        // Silence in spite of the freeze: the paths that it keeps to may all be dead.
-        if overdue.timeouts.max(self.probes) > 1 {
-            self.congestion.entropies.forget();
-            self.congestion.other_planes.iter_mut().for_each(Entropies::forget);
+        let is_repeated = overdue.timeouts.max(self.probes) > 1;
+        if overdue.bytes > 0 || is_repeated {
+            let all = std::iter::once(&mut self.congestion.entropies).chain(&mut self.congestion.other_planes);
+            all.for_each(|entropies| entropies.on_timeout(&design.load_balancing, is_repeated, now));
         }
         if !design.is_selective || self.may_send(nic).is_some() {
             return Ok(Expiry::Nothing);
