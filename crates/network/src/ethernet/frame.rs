@@ -144,7 +144,8 @@ impl Frame {
     /// A cumulative number that is too far from it is understated, and later answers make up for that.
     #[inline]
     pub fn set_acknowledged(&mut self, packet: u32, cumulative: u32, bytes: u32) {
-        let ahead = (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), (WHOLE_PART - 1).into());
+        let ahead =
+            (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), (WHOLE_PART - 1).into());
         (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
     }
 

@@ -177,8 +177,15 @@ impl Port {
     /// Books a frame at a NIC's [plain](Self::is_plain) port. Its `transit` may be known. Nothing here needs the frame in memory, so
     /// it is put together in its place.
     #[inline(always)]
-    pub fn send_at_nic(&mut self, frame: Frame, transit: Option<Transit>, network: &Network, cx: &mut Context) {
-        let (start, usual, is_data) = (self.free_at.max(cx.now()), self.usual(network), frame.kind() == Kind::Data);
+    pub fn send_at_nic(
+        &mut self,
+        frame: Frame,
+        transit: Option<Transit>,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let (start, usual, is_data) =
+            (self.free_at.max(cx.now()), self.usual(network), frame.kind() == Kind::Data);
         let transit = transit.unwrap_or_else(|| match is_data {
             true => self.transit(frame.payload() + network.transport.header, &usual.full, network),
             false => usual.ack,
@@ -190,7 +197,13 @@ impl Port {
         } else {
             self.control_run = self.control_run.saturating_add(1);
         }
-        cx.send_packet(self.peer, self.peer_port.0, start + transit.flight - cx.now(), &frame.narrow(), |_| {});
+        cx.send_packet(
+            self.peer,
+            self.peer_port.0,
+            start + transit.flight - cx.now(),
+            &frame.narrow(),
+            |_| {},
+        );
     }
 
     #[inline(always)]

@@ -105,8 +105,12 @@ impl Kinds {
         .congestion_control("hpcc", hpcc::ABOUT, hpcc::Hpcc::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
         .balancer("ecmp", "Always the same, so that a connection keeps to one path.", || LoadBalancing::Ecmp)
-        .balancer("oblivious", "Each once in a round, in an order that changes from round to round.", || LoadBalancing::Oblivious)
-        .balancer("reps", "One that has lately come back unmarked, or else a random one.", || LoadBalancing::Reps)
+        .balancer("oblivious", "Each once in a round, in an order that changes from round to round.", || {
+            LoadBalancing::Oblivious
+        })
+        .balancer("reps", "One that has lately come back unmarked, or else a random one.", || {
+            LoadBalancing::Reps
+        })
         .marked_built_in()
     }
 
@@ -201,7 +205,8 @@ impl Kinds {
         about: &'static str,
         new: fn(K) -> Result<B, Invalid>,
     ) -> Self {
-        let build: Box<BuildBalancer> = Box::new(move |given| Ok(LoadBalancing::Own(Box::new(new(given.parse()?)?))));
+        let build: Box<BuildBalancer> =
+            Box::new(move |given| Ok(LoadBalancing::Own(Box::new(new(given.parse()?)?))));
         self.balancers.add::<K>(name, about, build);
         self.states.push(StateType::of::<B::State>());
         self
@@ -236,7 +241,9 @@ impl Kinds {
                 .map_err(|error| error.within("congestion_control").within("transport"))?;
         }
         if let Some(balancer) = &given.transport.load_balancing {
-            self.balancers.check_choice(balancer).map_err(|error| error.within("load_balancing").within("transport"))?;
+            self.balancers
+                .check_choice(balancer)
+                .map_err(|error| error.within("load_balancing").within("transport"))?;
         }
         for (number, entry) in given.traffic.iter().enumerate() {
             self.patterns.check(entry).map_err(|error| error.within(number).within("traffic"))?;

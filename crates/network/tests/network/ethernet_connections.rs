@@ -204,7 +204,9 @@ fn and_makes_up_for_a_loss_that_is_far_behind() {
 /// Each loses packets and answers, and has messages that follow others closely on their connections.
 fn lossy_designs() -> impl Iterator<Item = Study> {
     let lossy = roce()
-        .with("topology.radix = 4\nlinks.loss = 0.03\ntransport.retransmit_after = '20us'\noutput.records = []")
+        .with(
+            "topology.radix = 4\nlinks.loss = 0.03\ntransport.retransmit_after = '20us'\noutput.records = []",
+        )
         .traffic("kind = 'uniform', size = '10kB', messages = 60, load = 0.3");
     let grants = format!("{UET}\ntransport.congestion_control = 'rccc'");
     let transports = ["", "transport.recovery = 'selective'", UET, &grants].map(|keys| lossy.with(keys));

@@ -26,7 +26,12 @@ impl<L: LinkLayer> Endpoint<L> {
 
     /// Does the first of that.
     #[inline(always)]
-    fn work(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
+    fn work(
+        &mut self,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
         if self.sender.wake_at > cx.now() {
             return self.on_alarm(network, cx);
         }
@@ -49,7 +54,8 @@ impl Endpoint {
         let frame = &mut Frame::new_zeroed();
         self.prefetch_for_timers(through);
         loop {
-            let unanswered = if cx.is_interrupted() { None } else { self.receive_run(frames, counter, network, cx) };
+            let unanswered =
+                if cx.is_interrupted() { None } else { self.receive_run(frames, counter, network, cx) };
             let next = if unanswered.is_some() { cx.now() } else { frames.peek_time().unwrap_or(through) };
             self.work_through(next, counter, network, cx)?;
             cx.set_time(next);
@@ -66,7 +72,13 @@ impl Endpoint {
     }
 
     #[inline(always)]
-    fn work_through(&mut self, through: Time, counter: &mut impl Counter, network: &Network, cx: &mut Context<Ethernet>) -> Result<(), Impossible> {
+    fn work_through(
+        &mut self,
+        through: Time,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context<Ethernet>,
+    ) -> Result<(), Impossible> {
         loop {
             let [start, alarm] = self.due();
             if start.min(alarm) > through || cx.is_interrupted() {

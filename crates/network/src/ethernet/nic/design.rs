@@ -150,7 +150,8 @@ impl NicDesign {
         let chosen = given.load_balancing.clone().unwrap_or(KindChoice::named(transport.load_balancing()));
         let (balancer, keys) = Kinds::installed().balancers.select(&chosen.table, balancing::KEYS)?;
         let load_balancing = (balancer.build)(&keys)?;
-        let (packet, is_sprayed) = (parts.transport.largest_packet(), !matches!(load_balancing, LoadBalancing::Ecmp));
+        let (packet, is_sprayed) =
+            (parts.transport.largest_packet(), !matches!(load_balancing, LoadBalancing::Ecmp));
         let links_of_flow = if is_sprayed { parts.planes.into() } else { 1 };
         let given_window = given
             .window

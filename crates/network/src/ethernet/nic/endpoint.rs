@@ -134,7 +134,8 @@ impl<L: LinkLayer> Endpoint<L> {
                 sender.on_loss(destination, sequence, cause, cx);
             }
             Signal::Close { source, first, is_acknowledged } => {
-                let ended = self.receiver.close((source, first), is_acknowledged, (&mut sender.timers, cx.now()))?;
+                let ended =
+                    self.receiver.close((source, first), is_acknowledged, (&mut sender.timers, cx.now()))?;
                 ended.inspect(|ended| self.record(source, ended, network, cx));
             }
             Signal::Sequel { source, first, since, bytes } => {
@@ -151,7 +152,8 @@ impl<L: LinkLayer> Endpoint<L> {
     #[inline(never)]
     pub(super) fn on_alarm(&mut self, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         let Sender { timers, connections, .. } = &mut self.sender;
-        let is_wanted = |timer| !matches!(timer, Timer::Timeout(handle) if connections.peek(handle).is_none());
+        let is_wanted =
+            |timer| !matches!(timer, Timer::Timeout(handle) if connections.peek(handle).is_none());
         match timers.take(cx.now(), is_wanted) {
             Some(Timer::Timeout(connection)) => self.sender.on_timeout(connection, network, cx)?,
             Some(Timer::Pace(connection)) => self.sender.on_pace(connection, network, cx),
@@ -214,7 +216,9 @@ impl<L: LinkLayer> Endpoint<L> {
             _ => {}
         }
         let found = self.receiver.connections.find(frame.source(), frame.sequence);
-        let Some((packet, handle, connection)) = found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it))) else {
+        let Some((packet, handle, connection)) =
+            found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it)))
+        else {
             if kind == Kind::Data {
                 cx.observe(Observation::Duplicate);
             }
@@ -230,7 +234,11 @@ impl<L: LinkLayer> Endpoint<L> {
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
-                counter.count_delivered(delivery(frame, connection.is_measured, now, &self.sender.ports), network, cx);
+                counter.count_delivered(
+                    delivery(frame, connection.is_measured, now, &self.sender.ports),
+                    network,
+                    cx,
+                );
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
@@ -251,7 +259,13 @@ impl<L: LinkLayer> Endpoint<L> {
 
     /// Acknowledges a `packet` that a connection has taken.
     #[inline(always)]
-    pub(super) fn acknowledge(&mut self, handle: Handle, packet: (&Frame, u32), network: &Network, cx: &mut Context<L>) {
+    pub(super) fn acknowledge(
+        &mut self,
+        handle: Handle,
+        packet: (&Frame, u32),
+        network: &Network,
+        cx: &mut Context<L>,
+    ) {
         if let Some(connection) = self.receiver.connections.get(handle) {
             send_answer(packet, Kind::Ack, connection, &mut self.sender, network, cx);
         }
@@ -268,7 +282,8 @@ impl<L: LinkLayer> Endpoint<L> {
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let design = network.nic();
-        let ended = completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
+        let ended =
+            completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
         let message = ended.as_ref().filter(|it| it.delivered != Time::MAX).map(|it| it.manifest);
         if let (Some(failed), None) = (&ended, message) {
             self.record(frame.source(), failed, network, cx);

@@ -59,7 +59,12 @@ impl Entropies {
 
     /// The next of `count` values. The flow may be `frozen_until` some time after a timeout.
     #[inline(always)]
-    pub(crate) fn next(&mut self, (rule, count): (&LoadBalancing, u32), [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
+    pub(crate) fn next(
+        &mut self,
+        (rule, count): (&LoadBalancing, u32),
+        [now, frozen_until]: [Time; 2],
+        random: &mut Random,
+    ) -> u16 {
         match self {
             Self::Ecmp => 0,
             Self::Own(state) => {
@@ -148,7 +153,11 @@ mod tests {
         for count in [1, 2, 12, 64, 1 << 16] {
             let mut entropies = Entropies::Oblivious(Permutation::default());
             let mut round =
-                || Vec::from_iter((0..count).map(|_| u32::from(entropies.next((&LoadBalancing::Oblivious, count), THAWED, random))));
+                || {
+                    Vec::from_iter((0..count).map(|_| {
+                        u32::from(entropies.next((&LoadBalancing::Oblivious, count), THAWED, random))
+                    }))
+                };
             let (mut first, second) = (round(), round());
             assert!(count < 12 || first != second);
             first.sort_unstable();
@@ -160,7 +169,8 @@ mod tests {
     fn reps_reuses_the_last_eight_oldest_first_and_keeps_to_them_while_frozen() {
         let (mut entropies, random) = (Entropies::Reps(RepsCache::default()), &mut Random::new(1, 0));
         (100..110).for_each(|entropy| entropies.recycle(entropy));
-        let mut draw = |times| Vec::from_iter((0..9).map(|_| entropies.next((&LoadBalancing::Reps, 1), times, random)));
+        let mut draw =
+            |times| Vec::from_iter((0..9).map(|_| entropies.next((&LoadBalancing::Reps, 1), times, random)));
         assert_eq!(draw(THAWED), [102, 103, 104, 105, 106, 107, 108, 109, 0]);
         assert!(draw([Time(5), Time(6)]).iter().all(|entropy| (102..110).contains(entropy)));
     }

@@ -238,7 +238,13 @@ impl Incoming {
     /// As [`Self::receive`], for a [routine](Frame::is_routine) packet of so many `bytes`, if that is new and of the recent part.
     /// Returns its number, and whether it draws an acknowledgement.
     #[inline(always)]
-    pub fn receive_routine(&mut self, frame: &Frame, bytes: u32, now: Time, design: &NicDesign) -> Option<(u32, bool)> {
+    pub fn receive_routine(
+        &mut self,
+        frame: &Frame,
+        bytes: u32,
+        now: Time,
+        design: &NicDesign,
+    ) -> Option<(u32, bool)> {
         let packet = self.recent.number_of(frame.sequence).filter(|&packet| self.received.insert(packet))?;
         self.count(bytes, now);
         let is_due = self.unacknowledged >= design.ack_every;
@@ -283,7 +289,12 @@ impl Incoming {
 
     /// When to look again at the acknowledgement that it holds, if it holds one. That is `now` if it is due.
     #[inline]
-    pub fn next_ack_check(&mut self, (me, now): (EndpointId, Time), known: &mut TermsCache, network: &Network) -> Option<Time> {
+    pub fn next_ack_check(
+        &mut self,
+        (me, now): (EndpointId, Time),
+        known: &mut TermsCache,
+        network: &Network,
+    ) -> Option<Time> {
         let HeldAck { first, latest, .. } = self.held()?;
         let (profile, longest_hold) = self.terms(me, known, network);
         let due = (latest + network.nic().profile(profile).ack_delay).min(first + longest_hold);

@@ -97,7 +97,11 @@ impl<L: LinkLayer> Endpoint<L> {
     #[inline(always)]
     pub(super) fn prefetch_for_timers(&self, through: Time) {
         if self.sender.timers.alarm() <= through {
-            self.sender.timers.upcoming(through).take(TIMERS_AHEAD + 1).for_each(|timer| self.prefetch_for(timer));
+            self.sender
+                .timers
+                .upcoming(through)
+                .take(TIMERS_AHEAD + 1)
+                .for_each(|timer| self.prefetch_for(timer));
         }
     }
 }

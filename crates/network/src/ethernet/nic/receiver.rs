@@ -59,7 +59,8 @@ impl Receiver {
         let is_tracked = missing > 1 || is_recorded;
         if is_tracked {
             let (open, delivered) = (missing * u16::from(is_recorded), Time::MAX);
-            let all = Tracked { manifest, missing, open, delivered, has_failed: false, is_acknowledged: true };
+            let all =
+                Tracked { manifest, missing, open, delivered, has_failed: false, is_acknowledged: true };
             self.tracked.insert((source, manifest.first), all);
         }
         let is_measured = network.recording.window.contains(manifest.created);
@@ -99,7 +100,8 @@ impl Receiver {
     /// Forgets a connection's oldest parts, as far as they have come.
     #[inline]
     pub fn retire(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
-        while let Some(connection) = self.connections.get(handle).filter(|it| it.parts.oldest.notes.has_come) {
+        while let Some(connection) = self.connections.get(handle).filter(|it| it.parts.oldest.notes.has_come)
+        {
             let (first, has_more) = (connection.parts.oldest.span.first, connection.drop_oldest());
             self.connections.close_part(handle, first);
             if !has_more {
@@ -116,13 +118,17 @@ impl Receiver {
         (timers, now): (&mut Timers, Time),
     ) -> Result<Option<Ended>, Impossible> {
         // A connection's parts are closed in their order, so one that is missing is its oldest.
-        let found = self.connections.find(source, first).filter(|(_, it)| it.parts.oldest.span.first == first);
+        let found =
+            self.connections.find(source, first).filter(|(_, it)| it.parts.oldest.span.first == first);
         let missing = found.map(|(handle, connection)| {
             connection.parts.oldest.notes.has_come = true;
             (handle, connection.parts.oldest.notes)
         });
         if let Some((handle, Expected { manifest, is_tracked, .. })) = missing {
-            ensure!(!is_acknowledged, "the sender takes a message for acknowledged, of which some has not arrived");
+            ensure!(
+                !is_acknowledged,
+                "the sender takes a message for acknowledged, of which some has not arrived"
+            );
             self.retire(handle, timers, now);
             if !is_tracked {
                 return Ok(Some(Ended { manifest, delivered: Time::MAX, is_acknowledged }));
@@ -147,7 +153,8 @@ impl Receiver {
 
     /// Those that have not come, or are yet to be recorded. They are by their source, and then in its order.
     pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
-        let parts = self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
+        let parts =
+            self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
         let missing = parts.filter(|(_, part)| !part.is_tracked && !part.has_come);
         let missing = missing.map(|(from, part)| (from, part.manifest, Time::MAX));
         let tracked = self.tracked.iter().map(|(&(from, _), all)| (from, all.manifest, all.delivered));

@@ -184,7 +184,8 @@ impl<C: Listed> Table<C> {
             let place = &mut self.slots[slot as usize];
             let Slot::Free { next } = *place else { unreachable!("it was listed as free") };
             *place = Slot::Used { serial: self.next_serial, connection: make() };
-            (self.free, self.used, self.next_serial) = (next, self.used + 1, self.next_serial.wrapping_add(1));
+            (self.free, self.used, self.next_serial) =
+                (next, self.used + 1, self.next_serial.wrapping_add(1));
             self.prefetch_slot(next);
         }
         self.at(slot).expect("a connection is listed only while it is here")
@@ -198,7 +199,9 @@ impl<C: Listed> Table<C> {
         self.slots.push(Slot::Free { next: self.free + 1 });
         if self.slots.len() + 1 < self.slots.capacity() {
             let ahead = self.slots.as_ptr_range().end.wrapping_add(1);
-            (0..size_of::<Slot<C>>()).step_by(64).for_each(|offset| prefetch_at(ahead.wrapping_byte_add(offset)));
+            (0..size_of::<Slot<C>>())
+                .step_by(64)
+                .for_each(|offset| prefetch_at(ahead.wrapping_byte_add(offset)));
         }
     }
 

@@ -157,7 +157,8 @@ impl Lists {
 
     #[inline(never)]
     fn scan(&mut self, now: Time, wanted: impl Fn(Timer) -> bool) {
-        let reach = LEAST_REACH.max(REACH_PER_NOTE * self.notes.iter().map(|it| it.len() as u64).sum::<u64>());
+        let reach =
+            LEAST_REACH.max(REACH_PER_NOTE * self.notes.iter().map(|it| it.len() as u64).sum::<u64>());
         (self.scanned_until, self.next_scan) = (now.saturating_add(reach), Time::MAX);
         for (notes, timer) in self.notes.iter_mut().zip([Timer::AckDue, Timer::Timeout]) {
             for (slot, note) in (0..).zip(notes.iter_mut()) {

@@ -110,7 +110,8 @@ impl Congestion {
     fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
         let entropies = || Entropies::new(&nic.design.load_balancing, nic.now);
         let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
-        let other_planes = if others > 0 { (0..others).map(|_| entropies()).collect() } else { Box::default() };
+        let other_planes =
+            if others > 0 { (0..others).map(|_| entropies()).collect() } else { Box::default() };
         let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
         Self {
             control: nic.design.profile(profile).control.start(nic.now),
@@ -418,7 +419,11 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let times = [nic.now, self.congestion.frozen_until];
-        let entropy = self.congestion.entropies(plane).next((&nic.design.load_balancing, nic.design.entropies), times, random);
+        let entropy = self.congestion.entropies(plane).next(
+            (&nic.design.load_balancing, nic.design.entropies),
+            times,
+            random,
+        );
         Frame::new(kind, [nic.me, self.destination], sequence, self.first_entropy.wrapping_add(entropy))
     }
 

@@ -144,7 +144,8 @@ impl Connection {
         }
         let is_repeated = overdue.timeouts.max(self.probes) > 1;
         if overdue.bytes > 0 || is_repeated {
-            let all = std::iter::once(&mut self.congestion.entropies).chain(&mut self.congestion.other_planes);
+            let all =
+                std::iter::once(&mut self.congestion.entropies).chain(&mut self.congestion.other_planes);
             all.for_each(|entropies| entropies.on_timeout(&design.load_balancing, is_repeated, now));
         }
         if !design.is_selective || self.may_send(nic).is_some() {
