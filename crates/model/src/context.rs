@@ -89,7 +89,7 @@ impl<M: Model> Context<'_, M> {
     /// The LP that sent the event. A call of [`Advance`](crate::Advance) has none.
     #[inline(always)]
     pub fn sender(&self) -> LpId {
-        assert!(self.effects.departures.is_none(), "`advance` has no sender: ask `Model::far_end`");
+        assert!(!self.effects.is_advancing, "`advance` has no sender: ask `Model::far_end`");
         self.key.sender(self.model)
     }
 

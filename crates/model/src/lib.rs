@@ -112,7 +112,6 @@
 // The derive names this crate as a model would.
 extern crate self as warpsim_model;
 
-mod advance;
 mod change;
 mod context;
 mod credits;
@@ -140,9 +139,6 @@ mod tie_order;
 mod units;
 mod wires;
 
-pub use advance::Advance;
-pub use advance::lanes::Lanes;
-pub use advance::packets::{Packet, Packets};
 pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits, Moment};
@@ -169,4 +165,8 @@ pub use table::{Cell, Column, Table, TableId};
 pub use tie_order::TieOrder;
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
+pub use wires::advance::Advance;
+pub use wires::lanes::Lanes;
+pub use wires::outlet::Outlet;
+pub use wires::packets::{Packet, Packets};
 pub use wires::{Header, Hops, PORTS, Wires};

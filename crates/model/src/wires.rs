@@ -4,6 +4,11 @@
 //! its sender's events, so the engine holds it in [far fewer bytes](crate::kernel::Narrow), and what one port
 //! sends does not change the order of what another does.
 
+pub(crate) mod advance;
+pub(crate) mod lanes;
+pub(crate) mod outlet;
+pub(crate) mod packets;
+
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
 use crate::{Credit, Envelope, Event, Key, Link, Model, Moment, Time};
 

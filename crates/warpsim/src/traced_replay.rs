@@ -26,17 +26,17 @@ pub(crate) fn find_causes(
     progress: OnProgress,
 ) -> Option<Findings> {
     let original = Original {
-        real_events: result["events"]["real"].as_u64()?,
+        events: result["events"]["real"].as_u64()? + result["events"]["maintenance"].as_u64()?,
         end: Time(result["end_time_ps"].as_u64()?),
         checkpoint: checkpoint.as_ref(),
     };
     warpsim_runtime::start_rayon();
     let watcher_of = |lps| Watching(Tracer::new(network, lps, slowest));
-    let (tracers, totals) =
-        with_model!(network, |model| watching::replay(model, original, watcher_of, progress))
-            .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;
+    let end = original.end;
+    let (tracers, _) = with_model!(network, |model| watching::replay(model, original, watcher_of, progress))
+        .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;
     let tracer = tracers.into_iter().map(|Watching(tracer)| tracer).reduce(Tracer::join)?;
-    Some(tracer.finish(checkpoint.map_or(Time::ZERO, |checkpoint| checkpoint.time), totals.end))
+    Some(tracer.finish(checkpoint.map_or(Time::ZERO, |checkpoint| checkpoint.time), end))
 }
 
 /// The last one up to a `time` in a run's folder, or in its `shared` store.

@@ -44,6 +44,7 @@ mod survey;
 mod surveying;
 mod suspension;
 mod tentative;
+mod turns;
 mod unconfirmed;
 
 use std::collections::BTreeMap;

@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use warpsim_model::kernel::{Contents, Envelope, Key};
 
 use super::calendar::sorting::Sorter;
-use super::quantum::Turns;
+use super::turns::Turns;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.

@@ -52,7 +52,8 @@ impl<M: Model> Turn<'_, M> {
     pub(super) fn run_next_before(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
         // LPs are advanced only through whole instants.
         let last = self.worker.last_real;
-        let in_run = horizon.min(if self.model.advancer().is_some() { Key::at(last.time()) } else { last.next() });
+        let in_run =
+            horizon.min(if self.model.advancer().is_some() { Key::at(last.time()) } else { last.next() });
         match self.run_quantum(in_run) {
             Taken::Quantum(limit) => Ok(Some(limit)),
             Taken::Nothing if in_run == horizon => Ok(None),

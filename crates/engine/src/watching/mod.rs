@@ -30,7 +30,7 @@ const FEWEST_ROUNDS: u64 = 100;
 /// The run that is replayed.
 pub struct Original<'a> {
     /// How many real events it had.
-    pub real_events: u64,
+    pub events: u64,
     /// The time of the last.
     pub end: Time,
     /// One of its checkpoints, to start from in place of time zero.
@@ -41,7 +41,7 @@ pub struct Original<'a> {
 /// model fails or the checkpoint is damaged.
 pub fn replay<M: Model<Lp: Send, Event: Send, Observation: Send, Statistics: Send>, W: Watcher<M>>(
     model: &M,
-    Original { real_events, end, checkpoint }: Original,
+    Original { events, end, checkpoint }: Original,
     watcher_of: impl Fn(Range<u32>) -> W + Sync,
     progress: OnProgress,
 ) -> Option<(Vec<W>, Totals)> {
@@ -73,7 +73,7 @@ pub fn replay<M: Model<Lp: Send, Event: Send, Observation: Send, Statistics: Sen
         let horizon = match next.time() {
             now if now < end => Key::at(end.min(now.saturating_add(step))),
             // Maintenance events that follow the last real one never happen, so the last instant is taken event by event.
-            now if now == end && totals.real < real_events => next.next(),
+            now if now == end && totals.events() < events => next.next(),
             _ if has_mail => Key::ZERO,
             _ => return Some((parts.into_iter().map(|part| part.watcher).collect(), totals)),
         };

@@ -12,8 +12,10 @@ pub struct Effects<M: Model> {
     pub sends: Vec<Envelope<M::Event>>,
     /// While the engine [advances](crate::Advance) LPs: the end of their stretch of time, and otherwise zero.
     pub advancing_until: Time,
-    /// In such a call, which is many events at once: when each of the `sends` was made, and whether any is due before that end.
-    pub departures: Option<Vec<Time>>,
+    /// Whether such a call is running. It is many events at once, so it notes when each of the `sends` was made, and whether any
+    /// is due before that end.
+    pub is_advancing: bool,
+    pub departures: Vec<Time>,
     pub is_interrupted: bool,
     /// What it observed, in order, if that is to be kept.
     pub observations: Vec<M::Observation>,
@@ -31,7 +33,8 @@ impl<M: Model> Effects<M> {
         Self {
             sends,
             advancing_until: Time::ZERO,
-            departures: None,
+            is_advancing: false,
+            departures: Vec::new(),
             is_interrupted: false,
             observations,
             keeps_observations: false,
@@ -45,8 +48,8 @@ impl<M: Model> Effects<M> {
     pub(crate) fn send(&mut self, now: Time, envelope: Envelope<M::Event>) {
         self.quantum.needs_attention = true;
         self.sends.push(envelope);
-        if let Some(departures) = &mut self.departures {
-            departures.push(now);
+        if self.is_advancing {
+            self.departures.push(now);
             self.is_interrupted |= envelope.key.time() < self.advancing_until;
         }
     }

@@ -26,7 +26,6 @@ pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
 pub(crate) use stubs::{sort as sort_stubs, sort_few};
 
-pub use crate::advance::packets::{PacketRoom, packets};
 pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
@@ -37,6 +36,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
+pub use crate::wires::packets::{PacketRoom, packets};
 pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.

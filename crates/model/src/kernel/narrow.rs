@@ -26,6 +26,12 @@ impl Address {
         Self(u64::from(to.0) << LP_SHIFT | u64::from(port) << PORT_SHIFT | (time.0 % REACH.0))
     }
 
+    /// One that has no time yet, with this one.
+    #[inline(always)]
+    pub(crate) fn at(self, time: Time) -> Self {
+        Self(self.0 | (time.0 % REACH.0))
+    }
+
     /// How long after the `base` it is due.
     #[inline(always)]
     pub fn since(self, base: Time) -> Time {

@@ -30,7 +30,7 @@ pub struct Quantum<E: Copy> {
     pub(crate) narrow_filed_before: Time,
     pub(crate) narrow_before: Time,
     /// What moves the number of a time's bucket in the ring to the top of a word.
-    bucket_scale: u64,
+    pub(crate) bucket_scale: u64,
     /// Those of the block's calendar.
     pub buckets: Buckets<E>,
     /// The quantum's own credits.

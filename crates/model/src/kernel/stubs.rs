@@ -23,9 +23,8 @@ impl Stub {
     }
 
     #[inline(always)]
-    pub(crate) fn with_turn(self, arrival: &Arrival, base: Time) -> Self {
-        let turn = Key::turn_of_port(self.time(base), arrival.address().port());
-        Self(self.0 | u64::from(turn) << PORT_SHIFT)
+    pub(crate) fn with_turn(self, time: Time, port: u16) -> Self {
+        Self(self.0 | u64::from(Key::turn_of_port(time, port)) << PORT_SHIFT)
     }
 
     /// When its packet is due.
@@ -49,7 +48,8 @@ pub(crate) fn sort(
     arrivals: &[Arrival],
     [base, length]: [Time; 2],
 ) {
-    let with_turn = |stub: Stub| stub.with_turn(&arrivals[stub.place() as usize], base);
+    let with_turn =
+        |stub: Stub| stub.with_turn(stub.time(base), arrivals[stub.place() as usize].address().port());
     if stubs.len() <= FEW {
         stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
         return sort_few(stubs);

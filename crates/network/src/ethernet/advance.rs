@@ -8,15 +8,13 @@ use warpsim_model::{Advance, Impossible, Packets, Time};
 
 use super::device::Device;
 use super::nic::counter::{Counter, OneByOne, Summing};
+use super::wake_up::wake_at;
 use super::{Context, Event};
-use crate::ids::PortId;
 use crate::{EthernetModel, Network};
 
 /// When a device next has work: on its links, and for its timers. Those are apart, so that a far wake-up is not asked for
 /// again each time that a link falls idle.
 type Due = [Time; 2];
-
-pub const NOTHING_DUE: Due = [Time::MAX; 2];
 
 pub struct Advancer<'a> {
     network: &'a Network,
@@ -46,15 +44,24 @@ impl Advance<EthernetModel> for Advancer<'_> {
     }
 
     #[inline(always)]
-    fn fetch_early(&self, device: &Device, frames: &Packets) {
+    fn due(&self, device: &Device) -> Time {
+        let [links, timers] = device.due();
+        links.min(timers)
+    }
+
+    #[inline(always)]
+    fn fetch_early<'e>(&self, device: &Device, frames: &Packets, events: impl Iterator<Item = &'e Event>) {
         match device {
             Device::Switch(switch) => switch.fetch_early(frames),
-            Device::Endpoint(endpoint) => endpoint.fetch_early(frames),
+            Device::Endpoint(endpoint) => {
+                endpoint.fetch_early(frames);
+                events.for_each(|event| endpoint.anticipate(event));
+            }
         }
     }
 
     #[inline(always)]
-    fn fetch_late(&self, device: &Device, frames: &Packets) {
+    fn fetch_late<'e>(&self, device: &Device, frames: &Packets, _: impl Iterator<Item = &'e Event>) {
         match device {
             Device::Switch(switch) => switch.fetch_late(frames, self.network),
             Device::Endpoint(endpoint) => endpoint.fetch_late(frames),
@@ -68,6 +75,12 @@ impl Advance<EthernetModel> for Advancer<'_> {
 }
 
 impl Device {
+    /// For one that has just been built.
+    pub fn begin(&mut self, network: &Network, cx: &mut Context) {
+        self.do_what_is_due(network, cx).expect("a device's first work can't fail");
+        self.ask_for_wake_ups([Time::MAX; 2], cx);
+    }
+
     /// Advances through the present, has `handle` take an `event` unless that is a wake-up, and does what has become due by that.
     #[inline(always)]
     pub fn advance_around(
@@ -82,7 +95,7 @@ impl Device {
         if !matches!(event, Event::Wake(_)) {
             handle(self, cx)?;
             match self {
-                Self::Switch(switch) => switch.follow_event(network, cx),
+                Self::Switch(switch) => switch.follow_event(event, network, cx),
                 Self::Endpoint(_) => self.do_what_is_due(network, cx)?,
             }
         }
@@ -91,7 +104,7 @@ impl Device {
     }
 
     #[inline(always)]
-    pub(super) fn do_what_is_due(&mut self, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    fn do_what_is_due(&mut self, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let [links, timers] = self.due();
         match self {
             _ if links.min(timers) > cx.now() => Ok(()),
@@ -128,7 +141,7 @@ impl Device {
 
     /// A wake-up is pending for each time that was due `before`.
     #[inline(always)]
-    pub(super) fn ask_for_wake_ups(&self, before: Due, cx: &mut Context) {
+    fn ask_for_wake_ups(&self, before: Due, cx: &mut Context) {
         let [links, timers] = self.due();
         if links != before[0] {
             wake_at(links, cx);
@@ -136,13 +149,5 @@ impl Device {
         if timers != before[1] && timers != links {
             wake_at(timers, cx);
         }
-    }
-}
-
-/// A device that has been interrupted may have work left for the present, which the next call does.
-#[inline(always)]
-pub fn wake_at(time: Time, cx: &mut Context) {
-    if time < Time::MAX && time > cx.now() {
-        cx.wake_at(time, Event::Wake(PortId(0)));
     }
 }

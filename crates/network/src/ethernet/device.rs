@@ -5,7 +5,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time};
 
-use super::advance::NOTHING_DUE;
 use super::frame::Frame;
 use super::nic::endpoint::Endpoint;
 use super::nic::link_layer::Ethernet;
@@ -40,8 +39,7 @@ impl AnyDevice for Device {
             Node::Router(id) => Self::Switch(Switch::start(id, network, cx)),
             Node::Endpoint(id) => Self::Endpoint(Endpoint::start(id, Ethernet, network, cx)),
         };
-        device.do_what_is_due(network, cx).expect("a device's first work can't fail");
-        device.ask_for_wake_ups(NOTHING_DUE, cx);
+        device.begin(network, cx);
         device
     }
 

@@ -118,6 +118,31 @@ impl Frame {
         self
     }
 
+    /// The frame that has come to a `port`. Where only some fields are read, no others are copied.
+    #[inline(always)]
+    pub fn read(port: u16, header: &Header) -> Self {
+        let words: [u32; 9] = std::array::from_fn(|nth| header.get(nth).copied().unwrap_or(port.into()));
+        zerocopy::transmute!(words)
+    }
+
+    /// All of it but its input and its extension.
+    #[inline(always)]
+    pub fn header_bytes(&self) -> &Header {
+        Header::ref_from_prefix(self.as_bytes()).expect("a frame begins with a header").0
+    }
+
+    /// What a switch does to a copy of a `header` that has room for one more hop.
+    #[inline(always)]
+    pub fn through_switch(header: &Header, is_marked: bool) -> impl FnOnce(&mut Header) + use<> {
+        let [flags, hops] = [offset_of!(Frame, destination_and_flags), offset_of!(Frame, waypoint_and_hops)]
+            .map(|it| it / size_of::<u32>());
+        let words = (
+            header[flags] | (Flag::Marked as u32 * u32::from(is_marked)) << ID_BITS,
+            header[hops] + (1 << ID_BITS),
+        );
+        move |copy| (copy[flags], copy[hops]) = words
+    }
+
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {

@@ -20,6 +20,7 @@ pub mod switch;
 mod telemetry;
 pub mod transit;
 pub mod transport_header;
+mod wake_up;
 
 pub type Event = crate::event::Event<frame::Frame>;
 pub type Context<'a> = crate::Context<'a, crate::EthernetModel>;

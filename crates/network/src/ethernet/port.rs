@@ -10,7 +10,7 @@ use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure, mix
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
-use super::slices::foresight;
+use super::slices::foresight::{self, Way};
 use super::telemetry::record::Record;
 use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
@@ -22,6 +22,7 @@ use crate::link_layer::link::LinkKind;
 use crate::link_layer::link_end::{Far, LinkEnd, Loan, extends_link_end};
 use crate::link_layer::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
+use crate::topology::slicing::Parent;
 use crate::{AnyNetwork, Network, link_layer::loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
@@ -169,9 +170,16 @@ impl Port {
     ) {
         let bytes = usual.data_bytes::<IS_PLAIN>(frame, network.transport.header);
         let transit = self.transit(bytes, &usual.full, network);
-        (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
+        self.note_data(bytes, frame.class());
+        self.control_run = 0;
         self.send::<IS_PLAIN>(start, frame, transit, network, cx);
         self.data_gone_at = self.free_at;
+    }
+
+    /// Notes the size and the class of the data packet that is booked last.
+    #[inline(always)]
+    pub fn note_data(&mut self, bytes: u32, class: u8) {
+        (self.data_bytes, self.data_class) = (bytes as u16, class);
     }
 
     #[inline(always)]
@@ -201,7 +209,7 @@ impl Port {
         match frame.header_on_link::<IS_PLAIN>(self.site.hops()) {
             Some((header, amend))
                 if (IS_PLAIN || !self.fragile)
-                    && let Some((to, port)) = self.address(frame, network, cx) =>
+                    && let Some((to, port)) = foresight::address(self.way(network), frame, network, cx) =>
             {
                 cx.send_packet(to, port.0, delay, header, amend)
             }
@@ -217,13 +225,16 @@ impl Port {
         Loan { end: self, start, gets_across }
     }
 
-    /// Where a frame's event goes, unless that takes care.
+    /// The switch that it leads to, if it is at a switch and that one has slices.
     #[inline(always)]
-    fn address(&self, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
-        match self.site == Site::BeforeSlices {
-            true => foresight::address(self, frame, network, cx),
-            false => Some((self.peer, self.peer_port)),
-        }
+    pub fn parent<'a>(&self, network: &'a Network) -> Option<&'a Parent> {
+        (self.site == Site::BeforeSlices)
+            .then(|| network.placement.slicing.as_ref()?.parent(self.peer.lp()))?
+    }
+
+    #[inline(always)]
+    pub fn way<'a>(&self, network: &'a Network) -> Way<'a> {
+        (self.peer, self.peer_port, self.parent(network))
     }
 
     /// For a frame that may be lost or rerouted, or has an extension.
@@ -243,7 +254,8 @@ impl Port {
         };
         let mut onward = frame.on_link(self.peer_port, self.site.hops());
         let to;
-        (to, onward.input) = foresight::address_with_care(self, &mut onward, cx.now() + delay, network, cx);
+        (to, onward.input) =
+            foresight::address_with_care(self.way(network), &mut onward, cx.now() + delay, network, cx);
         if let Some((port, header)) = onward.to_header() {
             cx.send_packet(to, port, delay, &header, |_| {});
         } else {
@@ -307,7 +319,7 @@ impl Port {
 
     /// That of a frame of so many `bytes`, which is `likely` to be the one that is given.
     #[inline(always)]
-    fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
+    pub fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
         if bytes == likely.bytes {
             return *likely;
         }

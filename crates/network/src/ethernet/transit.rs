@@ -21,6 +21,8 @@ pub struct Transit {
 pub struct UsualTransits {
     pub full: Transit,
     pub ack: Transit,
+    /// No frame has a shorter flight.
+    pub least_flight: Time,
 }
 
 impl UsualTransits {
@@ -44,6 +46,7 @@ impl Transits {
         let usual = |link, to_switch| UsualTransits {
             full: rule.of(parts.transport.largest_packet(), link, to_switch),
             ack: rule.of(ack_bytes, link, to_switch),
+            least_flight: rule.of(parts.transport.wire_bytes(0).min(ack_bytes), link, to_switch).flight,
         };
         let both = |link| [false, true].map(|to_switch| usual(link, to_switch));
         Self { usual: parts.links.kinds().iter().map(both).collect(), ..rule }

@@ -65,17 +65,3 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         assert_states_are_the_references(keys);
     }
 }
-
-#[test]
-fn the_sweeps_of_a_busy_switch_end_with_its_traffic() {
-    let study = Study::whole(BUSY).with("output.records = ['events']");
-    let [router, wake] = [0, 3];
-    let events = study.traffic("kind = 'uniform', size = '120kB', messages = 4, load = 0.9").run();
-    let events = events.rows("events", ["time_ps", "receiver_kind", "event"]);
-    let [last_frame, last_sweep] = [false, true].map(|is_sweep| {
-        let chosen = events.iter().filter(|&&[_, at, kind]| at == router && (kind == wake) == is_sweep);
-        chosen.map(|&[time, ..]| time).max().unwrap()
-    });
-    // A switch waits for its own delay and for two packets' time.
-    assert!(last_sweep <= last_frame + 650_000, "{last_sweep} against {last_frame}");
-}

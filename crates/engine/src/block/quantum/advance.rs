@@ -5,11 +5,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use warpsim_model::kernel::{self, Arrival, Envelope, Key, Narrow, PacketRoom, Stub};
+use warpsim_model::kernel::{self, Key, Narrow, Stub};
 use warpsim_model::{Advance, Impossible, LpId, Model, Random, Time};
 
 use super::run::{Run, Running};
 use crate::Totals;
+use crate::block::turns::{LpTurn, Turns};
 use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
 use crate::ledger::Counting;
@@ -19,61 +20,8 @@ use crate::panics::{catch, hook};
 const AHEAD: [usize; 3] = [4, 2, 1];
 /// So few LPs stay in the cache, unless the worker has very many others.
 const FEW_LPS: usize = 24;
-
-/// A stage's events by their LPs, which are named by their places in the block.
-#[derive(Default)]
-pub(in crate::block) struct Turns {
-    /// Each LP that has any, in ascending order, with the span of its packets' stubs.
-    turns: Vec<(u32, Range<usize>)>,
-    stubs: Vec<Stub>,
-    /// The LP and the place of each event that is for the handler, the first LP's last.
-    others: Vec<Reverse<(u32, u32)>>,
-    /// By LP: how many packets it has, and a bit that says whether it has any event. All are zero between two stages.
-    counts: Vec<u32>,
-    marks: Vec<u64>,
-    room: PacketRoom,
-}
-
-impl Turns {
-    /// Packets keep the order in which they were filed, which is that of time among those of one link.
-    #[inline(never)]
-    fn arrange<E>(&mut self, lps: Range<u32>, (arrivals, base): (&[Arrival], Time), events: &[Envelope<E>]) {
-        self.counts.resize(self.counts.len().max(lps.len()), 0);
-        self.marks.resize(lps.len().div_ceil(64), 0);
-        self.stubs.resize(self.stubs.len().max(arrivals.len()), Stub::default());
-        let (counts, marks, stubs) = (&mut self.counts[..], &mut self.marks[..], &mut self.stubs[..]);
-        let index = |lp: LpId| lp.0.wrapping_sub(lps.start) as usize;
-        for lp in arrivals.iter().map(|arrival| index(arrival.address().to())) {
-            counts[lp] += 1;
-            marks[lp / 64] |= 1 << (lp % 64);
-        }
-        self.others.clear();
-        for (place, event) in (arrivals.len() as u32..).zip(events) {
-            let lp = index(event.to);
-            marks[lp / 64] |= 1 << (lp % 64);
-            if !event.key.is_wake_up() {
-                self.others.push(Reverse((lp as u32, place)));
-            }
-        }
-        self.others.sort_unstable();
-        self.turns.clear();
-        let mut start = 0;
-        for (nth, word) in marks.iter_mut().enumerate() {
-            while *word != 0 {
-                let lp = 64 * nth + word.trailing_zeros() as usize;
-                let end = start + std::mem::replace(&mut counts[lp], start);
-                self.turns.push((lp as u32, start as usize..end as usize));
-                (start, *word) = (end, *word & (*word - 1));
-            }
-        }
-        for (place, arrival) in (0..).zip(arrivals) {
-            let next = &mut counts[index(arrival.address().to())];
-            stubs[*next as usize] = Stub::new(arrival, place, base);
-            *next += 1;
-        }
-        self.turns.iter().for_each(|&(lp, _)| counts[lp as usize] = 0);
-    }
-}
+/// Of an LP's other events, at most so many are fetched for.
+const FETCHED: usize = 16;
 
 impl<M: Model> Run<'_, M> {
     /// Runs all events of a stage, in a bucket of this `length`. If it `splits` calls, it does so at random.
@@ -87,7 +35,9 @@ impl<M: Model> Run<'_, M> {
         if catch("`advance`", || self.take_turns(advancer, turns, splits)).flatten().is_err() {
             self.abandon();
         }
-        (self.call.effects.advancing_until, self.call.effects.is_interrupted) = (Time::ZERO, false);
+        let effects = &mut *self.call.effects;
+        (effects.advancing_until, effects.is_advancing, effects.is_interrupted) = (Time::ZERO, false, false);
+        effects.departures.clear();
     }
 
     #[inline(always)]
@@ -104,13 +54,11 @@ impl<M: Model> Run<'_, M> {
             if lead > 0 {
                 self.fetch_for_turns(&advancer, turns, furthest);
             }
-            let Some((index, mut packets)) = turns.turns.get(furthest.wrapping_sub(lead)).cloned() else {
-                continue;
-            };
-            self.mark_stretch(current_event, LpId(self.block.start + index));
-            let has_others = turns.others.last().is_some_and(|&Reverse((lp, _))| lp == index);
-            if has_others || splits || !self.call_once(&mut advancer, (index, &mut packets), last, turns)? {
-                self.take_in_parts(&mut advancer, (index, packets), turns, splits)?;
+            let Some(mut turn) = turns.turns.get(furthest.wrapping_sub(lead)).cloned() else { continue };
+            self.mark_stretch(current_event, LpId(self.block.start + turn.lp));
+            let is_simple = turn.others.is_empty() && !splits;
+            if !(is_simple && self.call_once(&mut advancer, (turn.lp, &mut turn.packets), last, turns)?) {
+                self.take_in_parts(&mut advancer, turn, turns, splits)?;
             }
         }
         let counters = &mut self.lps[0].process.counters;
@@ -120,28 +68,30 @@ impl<M: Model> Run<'_, M> {
 
     /// Fetches the LP of the `furthest` turn, and what those of nearer ones point to.
     #[inline(always)]
-    fn fetch_for_turns(
-        &self,
-        advancer: &impl Advance<M>,
-        Turns { turns, stubs, .. }: &mut Turns,
-        furthest: usize,
-    ) {
+    fn fetch_for_turns(&self, advancer: &impl Advance<M>, turns: &mut Turns, furthest: usize) {
+        let Turns { turns, stubs, others, .. } = turns;
         let [far, early, late] = AHEAD.map(|ahead| turns.get((furthest + ahead).wrapping_sub(AHEAD[0])));
         let (state, bucket) =
             (|lp: u32| &self.lps[lp as usize].process.state, (self.arrivals, self.order.base));
-        far.inspect(|&&(lp, _)| fetch_lp(LpId(lp), self.lps, 0));
-        if let Some((lp, span)) = early {
+        let events = |span: &Range<usize>| {
+            let places = others[span.start..span.end.min(span.start + FETCHED)].iter();
+            places.map(|&(_, place)| &self.events[place as usize - self.arrivals.len()].event)
+        };
+        far.inspect(|turn| fetch_lp(LpId(turn.lp), self.lps, 0));
+        if let Some(LpTurn { lp, packets, others }) = early {
+            let packets = &kernel::packets(bucket, &mut stubs[packets.clone()], None);
             hook(
                 "`fetch_early`",
                 #[inline(always)]
-                || advancer.fetch_early(state(*lp), &kernel::packets(bucket, &mut stubs[span.clone()], None)),
+                || advancer.fetch_early(state(*lp), packets, events(others)),
             );
         }
-        if let Some((lp, span)) = late {
+        if let Some(LpTurn { lp, packets, others }) = late {
+            let packets = &kernel::packets(bucket, &mut stubs[packets.clone()], None);
             hook(
                 "`fetch_late`",
                 #[inline(always)]
-                || advancer.fetch_late(state(*lp), &kernel::packets(bucket, &mut stubs[span.clone()], None)),
+                || advancer.fetch_late(state(*lp), packets, events(others)),
             );
         }
     }
@@ -157,65 +107,78 @@ impl<M: Model> Run<'_, M> {
         Turns { stubs, room, .. }: &mut Turns,
     ) -> Result<bool, Impossible> {
         let (lp, process) = (LpId(self.block.start + index), &mut self.lps[index as usize].process);
+        if span.start == span.end && advancer.due(&process.state) > through {
+            return Ok(true);
+        }
         let packets =
             &mut kernel::packets((self.arrivals, self.order.base), &mut stubs[span.clone()], Some(room));
-        self.call.effects.departures = Some(Vec::new());
+        self.call.effects.is_advancing = true;
         let cx = &mut kernel::context(&mut self.call, lp, Key::at(self.order.base), &mut process.counters);
         advancer.advance(&mut process.state, packets, through, cx)?;
-        span.start = span.end - packets.len();
-        let departures = self.call.effects.departures.take().unwrap_or_default();
+        (span.start, self.call.effects.is_advancing) = (span.end - packets.len(), false);
         if self.call.effects.quantum.needs_attention {
-            self.attend_to_advance(lp, &departures)?;
+            self.attend_to_advance(lp)?;
+            if std::mem::take(&mut self.call.effects.is_interrupted) {
+                return Ok(false);
+            }
         }
-        let is_through = !std::mem::take(&mut self.call.effects.is_interrupted);
-        assert!(
-            !is_through || packets.is_empty(),
-            "`advance` has left packets, though it was not interrupted"
-        );
-        Ok(is_through)
+        assert!(packets.is_empty(), "`advance` has left packets, though it was not interrupted");
+        Ok(true)
     }
 
-    /// The rest of a turn that takes several calls. The heap of late events has those that are for the handler.
+    /// The rest of a turn that takes several calls. What the LP schedules for itself meanwhile is in the heap of late events.
     #[inline(never)]
     fn take_in_parts(
         &mut self,
         advancer: &mut impl Advance<M>,
-        (index, mut span): (u32, Range<usize>),
+        LpTurn { lp: index, mut packets, mut others }: LpTurn,
         turns: &mut Turns,
         splits: bool,
     ) -> Result<(), Impossible> {
-        let (lp, base, note_event) =
-            (LpId(self.block.start + index), self.order.base, CurrentEvent::installed().marker());
-        while let Some(Reverse((_, place))) = turns.others.pop_if(|&mut Reverse((lp, _))| lp == index) {
-            let key = self.order.key_at(place, self.arrivals, self.events);
-            self.late.push(Reverse((self.order.rank(lp, key.time()), key, place)));
-        }
-        kernel::packets((self.arrivals, base), &mut turns.stubs[span.clone()], Some(&mut turns.room)).sort();
-        let (mut random, mut reached) = (Random::new(base.0, index.into()), base);
+        let (lp, base, current_event) =
+            (LpId(self.block.start + index), self.order.base, CurrentEvent::installed());
+        turns.others[others.clone()].sort_unstable_by_key(|&(key, _)| key);
+        kernel::packets((self.arrivals, base), &mut turns.stubs[packets.clone()], Some(&mut turns.room))
+            .sort();
+        let (mut random, mut reached) = (splits.then(|| Random::new(base.0, index.into())), base);
         loop {
-            let next = self.late.peek().map_or(self.limit, |&Reverse((_, key, _))| key);
+            let filed = turns.others[others.clone()].first().map_or(self.limit, |&(key, _)| key);
+            let next = self.first_late().min(filed);
             let last = next.time().min(self.limit.time() - Time(1));
-            let is_split = splits && reached < last && random.chance(0.7);
-            let through = if is_split { reached + Time(random.below((last - reached).0)) } else { last };
-            let end = if is_split { Key::at(through + Time(1)) } else { next };
-            let is_before = |stub: &Stub| !self.arrivals[stub.place() as usize].is_from(end, base);
-            let mut part = span.start..span.start + turns.stubs[span.clone()].partition_point(is_before);
+            let split = random.as_mut().and_then(|random| random_split(random, reached..last));
+            let (through, end) = split.map_or((last, next), |time| (time, Key::at(time + Time(1))));
+            let is_before = |stub: &&Stub| {
+                stub.time(base) < end.time() || !self.arrivals[stub.place() as usize].is_from(end, base)
+            };
+            let count = turns.stubs[packets.clone()].iter().take_while(is_before).count();
+            let mut part = packets.start..packets.start + count;
             let is_through = self.call_once(advancer, (index, &mut part), through, turns)?;
-            span.start = part.start;
-            if !is_through {
-                // It may have got as far as the event that has interrupted it.
-                reached = self.late.peek().map_or(through, |&Reverse((_, key, _))| through.min(key.time()));
+            // If it was interrupted, it may have got as far as the event that did that.
+            (packets.start, reached) = (part.start, through.min(self.first_late().time()));
+            if !is_through || split.is_some() {
                 continue;
             }
-            reached = through;
-            if is_split {
-                continue;
-            }
-            let Some(Reverse((_, _, place))) = self.late.pop() else { return Ok(()) };
+            let place = match next < filed {
+                true => self.late.pop().map(|Reverse((_, _, place))| place),
+                false => others.next().map(|nth| turns.others[nth].1),
+            };
+            let Some(place) = place else { return Ok(()) };
             self.running = Running::At(place);
-            self.handle(place, &note_event)?;
+            self.handle_envelope(place, &current_event.marker())?;
             self.attend()?;
-            self.mark_stretch(CurrentEvent::installed(), lp);
+            self.mark_stretch(current_event, lp);
         }
     }
+
+    #[inline(always)]
+    fn first_late(&self) -> Key {
+        self.late.peek().map_or(Key::MAX, |&Reverse((_, key, _))| key)
+    }
+}
+
+/// Mostly one of these `times`.
+#[cold]
+fn random_split(random: &mut Random, times: Range<Time>) -> Option<Time> {
+    (!times.is_empty() && random.chance(0.7))
+        .then(|| times.start + Time(random.below((times.end - times.start).0)))
 }

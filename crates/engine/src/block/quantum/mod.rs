@@ -21,7 +21,6 @@ mod merge;
 mod order;
 mod run;
 
-pub(super) use advance::Turns;
 use order::Order;
 use run::{Run, Running};
 use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub};

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Event, Impossible, LpId, Model};
 
 use super::order::Order;
 use crate::block::calendar::sorting::Ticket;
@@ -183,11 +183,12 @@ impl<M: Model> Run<'_, M> {
         Ok(())
     }
 
-    /// The same for a call that has advanced an LP, whose sends were made at the times of these `departures`.
+    /// The same for a call that has advanced an LP.
     #[inline(never)]
-    pub fn attend_to_advance(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
-        self.call.effects.quantum.needs_attention = false;
-        for (sent, &time) in self.call.effects.sends.iter().zip(departures) {
+    pub fn attend_to_advance(&mut self, lp: LpId) -> Result<(), Impossible> {
+        let effects = &mut *self.call.effects;
+        effects.quantum.needs_attention = false;
+        for (sent, time) in effects.sends.iter().zip(effects.departures.drain(..)) {
             self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
         }
         self.sort_out_effects();
@@ -242,7 +243,7 @@ impl<M: Model> Run<'_, M> {
         let effects = &mut *self.call.effects;
         effects.clear();
         effects.quantum.early.recalled.clear();
-        (effects.departures, effects.quantum.needs_attention) = (None, false);
+        effects.quantum.needs_attention = false;
     }
 
     /// Describes the handler's failure at the event in hand. Only earlier events still matter, since one of them may fail too.

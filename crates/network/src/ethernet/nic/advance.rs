@@ -26,7 +26,12 @@ impl<L: LinkLayer> Endpoint<L> {
 
     /// Does the first of that.
     #[inline(always)]
-    fn work(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
+    fn work(
+        &mut self,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
         if self.sender.wake_at > cx.now() {
             return self.on_alarm(network, cx);
         }

@@ -203,7 +203,9 @@ impl<L: LinkLayer> Endpoint<L> {
             _ => {}
         }
         let found = self.receiver.connections.find(frame.source(), frame.sequence);
-        let Some((packet, handle, connection)) = found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it))) else {
+        let Some((packet, handle, connection)) =
+            found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it)))
+        else {
             if kind == Kind::Data {
                 cx.observe(Observation::Duplicate);
             }
@@ -257,7 +259,8 @@ impl<L: LinkLayer> Endpoint<L> {
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let design = network.nic();
-        let message = completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
+        let message =
+            completes_part.then(|| self.receiver.complete(handle, frame.sequence, cx.now())).flatten();
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
         connection.follow_waypoints(frame);
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));

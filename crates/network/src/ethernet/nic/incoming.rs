@@ -243,7 +243,12 @@ impl Incoming {
 
     /// When to look again at the acknowledgement that it holds, if it holds one. That is `now` if it is due.
     #[inline]
-    pub fn next_ack_check(&mut self, (me, now): (EndpointId, Time), known: &mut TermsCache, network: &Network) -> Option<Time> {
+    pub fn next_ack_check(
+        &mut self,
+        (me, now): (EndpointId, Time),
+        known: &mut TermsCache,
+        network: &Network,
+    ) -> Option<Time> {
         let HeldAck { first, latest, .. } = self.held()?;
         let (profile, longest_hold) = self.terms(me, known, network);
         let due = (latest + network.nic().profile(profile).ack_delay).min(first + longest_hold);

@@ -66,7 +66,8 @@ pub fn parts(manifest: Manifest, network: &Network) -> impl ExactSizeIterator<It
         let edge = |nth: u64| if count == 1 { nth * packets } else { nth * packets / count } as u32;
         let [start, end] = [edge(nth), edge(nth + 1)];
         let lane = |lanes: u16| {
-            let number = if lanes == 1 { 0 } else { (mix(manifest.first.into()) / 2 + nth) % u64::from(lanes) };
+            let number =
+                if lanes == 1 { 0 } else { (mix(manifest.first.into()) / 2 + nth) % u64::from(lanes) };
             Lane { class, number: number as u8 }
         };
         let payload = if nth + 1 == count { last_payload } else { transport.mtu };

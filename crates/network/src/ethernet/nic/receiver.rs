@@ -56,7 +56,8 @@ impl Receiver {
         let parts = parts(manifest, network);
         let count = parts.len() as u16;
         if count > 1 {
-            let all = Spread { manifest, missing: count, open: count, delivered: Time::MAX, is_acknowledged: true };
+            let all =
+                Spread { manifest, missing: count, open: count, delivered: Time::MAX, is_acknowledged: true };
             self.spread.insert((source, manifest.first), all);
         }
         let is_measured = network.recording.window.contains(manifest.created);
@@ -95,9 +96,11 @@ impl Receiver {
         is_acknowledged: bool,
     ) -> Result<Closed, Impossible> {
         let not_open = || impossible!("the message is not open");
-        let found = self.connections.find(source, first).filter(|(_, it)| it.parts.oldest.span.first == first);
+        let found =
+            self.connections.find(source, first).filter(|(_, it)| it.parts.oldest.span.first == first);
         let (handle, connection) = found.ok_or_else(not_open)?;
-        let (Expected { manifest, is_spread, delivered, .. }, id) = (connection.parts.oldest.notes, connection.id);
+        let (Expected { manifest, is_spread, delivered, .. }, id) =
+            (connection.parts.oldest.notes, connection.id);
         ensure!(
             !is_acknowledged || delivered != Time::MAX,
             "the sender takes a message for acknowledged, of which some has not arrived"
@@ -120,8 +123,10 @@ impl Receiver {
 
     /// By their source, and then in its order.
     pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
-        let parts = self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
-        let whole = parts.filter(|(_, part)| !part.is_spread).map(|(from, it)| (from, it.manifest, it.delivered));
+        let parts =
+            self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
+        let whole =
+            parts.filter(|(_, part)| !part.is_spread).map(|(from, it)| (from, it.manifest, it.delivered));
         let spread = self.spread.iter().map(|(&(from, _), all)| (from, all.manifest, all.delivered));
         let mut all = Vec::from_iter(whole.chain(spread));
         all.sort_unstable_by_key(|&(from, manifest, _)| (from, manifest.first));

@@ -44,7 +44,18 @@ struct Losses {
 /// When a packet's latest copy left. Below that is a bit for whether it is lost, and two for whether it is the first, the
 /// second or a later one.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Portable,
+    IntoBytes,
+    FromBytes,
+    Immutable,
 )]
 struct Record(u64);
 
@@ -285,7 +296,8 @@ impl Scoreboard {
     /// The record of a packet that has been sent, and has neither arrived nor been given up for lost.
     #[inline(always)]
     fn outstanding(&self, packet: u32) -> Option<Record> {
-        Some(*self.record(packet)).filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
+        Some(*self.record(packet))
+            .filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
     }
 
     /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says

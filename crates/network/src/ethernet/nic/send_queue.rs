@@ -77,7 +77,9 @@ impl SendQueue {
     /// The number of the packet with a `sequence` number, if it holds that.
     #[inline(always)]
     pub fn number_of(&mut self, sequence: u32) -> Option<u32> {
-        self.recent.number_of(sequence).or_else(|| self.parts.with_sequence(sequence).span.number_of(sequence))
+        self.recent
+            .number_of(sequence)
+            .or_else(|| self.parts.with_sequence(sequence).span.number_of(sequence))
     }
 
     /// The same if it is of the part that was last looked up, and otherwise any number.

@@ -176,7 +176,8 @@ impl<C: Listed> Table<C> {
             let place = &mut self.slots[slot as usize];
             let Slot::Free { next } = *place else { unreachable!("it was listed as free") };
             *place = Slot::Used { serial: self.next_serial, connection: make() };
-            (self.free, self.used, self.next_serial) = (next, self.used + 1, self.next_serial.wrapping_add(1));
+            (self.free, self.used, self.next_serial) =
+                (next, self.used + 1, self.next_serial.wrapping_add(1));
             self.prefetch_slot(next);
         }
         self.at(slot).expect("a connection is listed only while it is here")
@@ -197,7 +198,9 @@ impl<C: Listed> Table<C> {
         if self.crowds.as_ref().is_none_or(|crowds| crowds.get(peer.0).is_none()) {
             let slot = self.sole.entry(peer.0, || NonZeroU32::MIN.saturating_add(vacancy)).get() - 1;
             let other = (slot != vacancy).then(|| self.at(slot)).flatten().map(|(_, other)| other);
-            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else { return slot };
+            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else {
+                return slot;
+            };
             let crowd = Crowd::of(other, slot);
             self.crowds.get_or_insert_default().entry(peer.0, || crowd);
             self.sole.remove(peer.0);

@@ -3,55 +3,81 @@
 //! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
-use warpsim_model::{Link, Random, Time};
+use warpsim_model::{Header, Link, Random, Time};
 
 use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::routes;
 use crate::ids::{PortId, RouterId};
-use crate::link_layer::link_end::LinkEnd;
 use crate::packet::Leg;
 use crate::topology::slicing::Parent;
 use crate::{Network, routing};
 
-/// Where the event goes of a frame that leaves a switch by this link. It is `None` if that takes [care](address_with_care).
+/// A link, the port that it leads to, and the switch there if that has slices.
+pub type Way<'a> = (Link, PortId, Option<&'a Parent>);
+
+/// Where the event goes of a frame that leaves by this way. It is `None` if that takes [care](address_with_care).
 #[inline(always)]
-pub fn address(end: &LinkEnd, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
-    if let Some(slicing) = &network.placement.slicing
-        && let Some(parent) = slicing.parent(end.peer.lp())
-    {
+pub fn address(
+    (peer, input, parent): Way,
+    frame: &Frame,
+    network: &Network,
+    cx: &Context,
+) -> Option<(Link, PortId)> {
+    if let Some(parent) = parent {
         let (leaf, _) = network.placement.home(frame.destination());
-        if parent.may_lose(|| usual_output(parent, frame, network)) || frame.leg() != Leg::Direct {
+        if parent.may_lose(|| usual_output(parent, *frame, network)) || frame.leg() != Leg::Direct {
             return None;
         }
         if let Some(child) = parent.fork.child_towards(leaf) {
             let cable = routes::choose(parent.fork.cables(), parent.router, frame, network);
-            let (slice, port) = slicing.address(parent, end.peer_port, (child, cable));
+            let (slice, port) = network.placement.slicing.as_ref()?.address(parent, input, (child, cable));
             return Some((cx.link_to(slice), port));
         }
     }
-    Some((end.peer, end.peer_port))
+    Some((peer, input))
 }
 
 /// The same for any frame, which will arrive at this `time`. It may begin a detour there.
 pub fn address_with_care(
-    end: &LinkEnd,
+    (peer, input, parent): Way,
     frame: &mut Frame,
     time: Time,
     network: &Network,
     cx: &Context,
 ) -> (Link, PortId) {
-    let at_slice = network.placement.slicing.as_ref().and_then(|slicing| {
-        let parent = slicing.parent(end.peer.lp())?;
+    let at_slice = parent.zip(network.placement.slicing.as_ref()).and_then(|(parent, slicing)| {
         let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
-        Some(slicing.address(parent, end.peer_port, way_down))
+        Some(slicing.address(parent, input, way_down))
     });
-    at_slice.map_or((end.peer, end.peer_port), |(slice, port)| (cx.link_to(slice), port))
+    at_slice.map_or((peer, input), |(slice, port)| (cx.link_to(slice), port))
+}
+
+/// Has a switch send the frame that has this `header` over a sound link, on which it stays narrow.
+#[inline(always)]
+pub fn send(way: Way, header: &Header, is_marked: bool, flight: Time, network: &Network, cx: &mut Context) {
+    #[cold]
+    #[inline(never)]
+    fn with_care(way: Way, header: Header, flight: Time, network: &Network, cx: &mut Context) {
+        let mut frame = Frame::read(way.1.0, &header);
+        let (to, port) = address_with_care(way, &mut frame, cx.now() + flight, network, cx);
+        cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
+    }
+
+    let amend = Frame::through_switch(header, is_marked);
+    match address(way, &Frame::read(0, header), network, cx) {
+        Some((to, port)) => cx.send_packet(to, port.0, flight, header, amend),
+        None => {
+            let mut header = *header;
+            amend(&mut header);
+            with_care(way, header, flight, network, cx);
+        }
+    }
 }
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.
 pub fn output_at(parent: &Parent, frame: &mut Frame, time: Time, network: &Network) -> Option<PortId> {
-    let usual = usual_output(parent, frame, network);
+    let usual = usual_output(parent, *frame, network);
     if frame.leg() == Leg::Direct && network.routing.detours.is_live(parent.router, usual, time) {
         return Some(usual);
     }
@@ -61,9 +87,9 @@ pub fn output_at(parent: &Parent, frame: &mut Frame, time: Time, network: &Netwo
 
 /// The port that a hash picks for a frame at a parent, live or not.
 #[inline(never)]
-fn usual_output(parent: &Parent, frame: &Frame, network: &Network) -> PortId {
+fn usual_output(parent: &Parent, frame: Frame, network: &Network) -> PortId {
     let (leaf, _) = network.placement.home(frame.destination());
-    routes::in_tree(&parent.fork, parent.router, leaf, frame, network)
+    routes::in_tree(&parent.fork, parent.router, leaf, &frame, network)
 }
 
 /// A switch as it will be. A hashed rule has no state, and reads neither loads nor random numbers.

@@ -3,56 +3,18 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use warpsim_model::{Impossible, Lanes, Packets, Portable, Time, prefetch_one};
-use zerocopy::FromZeros;
+use warpsim_model::{Impossible, Lanes, Packet, Packets, Time, prefetch_one};
 
 use super::Switch;
-use super::agenda::Agenda;
+use super::derived::needs_care;
 use super::design::Buffer;
 use crate::Network;
-use crate::containers::port_set::bits;
 use crate::ethernet::Context;
-use crate::ethernet::frame::{Flag, Frame};
-use crate::ethernet::port::Port;
+use crate::ethernet::frame::Frame;
 use crate::ids::PortId;
 
-/// So many packets of an output's queue are fetched.
-const FETCHED: u32 = 6;
-
-/// What follows from the rest of a switch, and is worked out when it is first needed.
-#[derive(Default, Portable)]
-pub struct Derived {
-    agenda: Option<Agenda>,
-    is_independent: Option<bool>,
-    /// Whether no frame that waits [needs care](needs_care). If that is not known, it is looked into after so many more frames.
-    is_carefree: bool,
-    frames_until_look: usize,
-}
-
-impl Derived {
-    #[inline(always)]
-    pub fn agenda(&mut self, ports: &[Port]) -> &mut Agenda {
-        self.agenda.get_or_insert_with(|| Agenda::of(ports))
-    }
-
-    /// For a frame that is taken in the order of time.
-    #[inline(always)]
-    pub fn note(&mut self, frame: &Frame) {
-        self.is_carefree &= !needs_care(frame);
-    }
-}
-
-impl std::fmt::Debug for Derived {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("…")
-    }
-}
-
-/// Whether it may make its output send an event that is not narrow.
-#[inline(always)]
-fn needs_care(frame: &Frame) -> bool {
-    frame.has(Flag::Watched) || frame.header_on_link::<false>(1).is_none()
-}
+/// An output's queue is fetched so many outputs ahead.
+const AHEAD: usize = 3;
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -64,13 +26,11 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if frames.is_empty() && self.due > through {
-            return Ok(());
-        }
+        let interval = self.records.interval_from(cx.now(), network);
         if self.may_go_by_output(frames.len(), network)
             && let Some((lanes, asks_rule)) = self.deal(frames, network, cx)
         {
-            self.advance_by_output(lanes, asks_rule, through, network, cx);
+            self.advance_by_output(lanes, asks_rule, [interval, through], network, cx);
             return Ok(());
         }
         self.advance_in_order(frames, through, network, cx)
@@ -112,59 +72,72 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Option<(Lanes<'a>, bool)> {
+        let has_dead_ports =
+            *self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
         let mut asks_rule = false;
         let lanes = frames.deal(
             self.ports.len(),
             #[inline(always)]
             |(time, port, header)| {
-                let frame = &mut Frame::new_zeroed();
-                frame.refill((port, header));
-                if needs_care(frame) {
-                    return None;
+                let frame = &Frame::read(port, header);
+                let output = self.plain_output(frame, network);
+                match output.filter(|output| !(has_dead_ports && self.ports[output.index()].dead)) {
+                    _ if needs_care(frame) => None,
+                    Some(output) => Some(output.0),
+                    None => {
+                        asks_rule = true;
+                        self.reroute((time, port, header), network, cx).map(|(output, _)| output.0)
+                    }
                 }
-                let output = self.live_plain_output(frame, network).or_else(|| {
-                    std::hint::cold_path();
-                    asks_rule = true;
-                    cx.set_time(time);
-                    self.ask_rule(&mut { *frame }, network, cx)
-                });
-                Some(output?.0)
             },
         )?;
         Some((lanes, asks_rule))
     }
 
+    /// The output that the routing rule gives a frame, and the frame as it leaves that.
+    #[cold]
+    #[inline(never)]
+    fn reroute(
+        &mut self,
+        (time, port, header): Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<(PortId, Frame)> {
+        let mut frame = Frame::read(port, header);
+        cx.set_time(time);
+        Some((self.ask_rule(&mut frame, network, cx)?, frame))
+    }
+
+    /// The interval of the time series in which the call begins lasts `through` the first of two times, and the call the second.
     #[inline(never)]
     fn advance_by_output(
         &mut self,
         mut lanes: Lanes,
         asks_rule: bool,
-        through: Time,
+        [interval, through]: [Time; 2],
         network: &Network,
         cx: &mut Context,
     ) {
-        let (mut due, frame) = (Time::MAX, &mut Frame::new_zeroed());
+        let mut due = Time::MAX;
         for nth in 0..lanes.used().len() {
             let (mut busy, mut listed) =
                 (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
+            let (port_at, mut ahead) =
+                (|bits: u64| PortId(64 * nth as u16 + bits.trailing_zeros() as u16), busy);
+            for _ in 0..AHEAD {
+                ahead = self.prefetch_next(ahead, port_at);
+            }
             while busy != 0 {
-                let (bit, id) =
-                    (busy & busy.wrapping_neg(), PortId(64 * nth as u16 + busy.trailing_zeros() as u16));
-                busy ^= bit;
-                if let Some(ahead) = bits(busy).nth(1) {
-                    self.prefetch_queue(PortId(64 * nth as u16 + ahead as u16));
-                }
+                let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
+                (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
+                let frames = &mut lanes.packets(id.index());
                 if asks_rule {
-                    self.take_routed(id, &mut lanes, network, cx);
+                    self.take_routed(id, frames, network, cx);
                 }
                 let mut output = self.output(id, network);
-                if !asks_rule {
-                    for (time, port, header) in lanes.packets(id.index()) {
-                        output.take(frame.refill((port, header)), time, cx);
-                    }
+                if !output.advance_calmly(frames, [interval, through], cx) {
+                    output.advance(frames, through, cx);
                 }
-                output.depart_through(through, cx);
-                output.release_spare();
                 let departure = output.port.departure().unwrap_or(Time::MAX);
                 (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
             }
@@ -173,17 +146,36 @@ impl Switch {
         self.due = due;
     }
 
-    /// Gives an output its frames, of which the routing rule may begin a new leg for some.
+    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
     #[inline(never)]
-    fn take_routed(&mut self, output: PortId, lanes: &mut Lanes, network: &Network, cx: &mut Context) {
-        for (time, port, header) in lanes.packets(output.index()) {
-            let frame = &mut Frame::new_zeroed();
-            if self.live_plain_output(frame.refill((port, header)), network).is_none() {
-                cx.set_time(time);
-                self.ask_rule(frame, network, cx);
-            }
-            self.output(output, network).take(frame, time, cx);
+    fn take_routed(&mut self, output: PortId, frames: &mut Packets, network: &Network, cx: &mut Context) {
+        let is_plain = |switch: &Self, (_, port, header): Packet| {
+            switch.live_plain_output(&Frame::read(port, header), network).is_some()
+        };
+        let count = frames
+            .iter()
+            .enumerate()
+            .filter(|&(_, packet)| !is_plain(self, packet))
+            .last()
+            .map_or(0, |(nth, _)| nth + 1);
+        for packet @ (time, port, header) in frames.take(count) {
+            let routed = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
+            let frame = routed.map_or(Frame::read(port, header), |(_, frame)| frame);
+            self.output(output, network).take(&frame, time, cx);
         }
+    }
+
+    /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
+    #[inline(always)]
+    fn prefetch_next(&self, outputs: u64, port_at: impl Fn(u64) -> PortId) -> u64 {
+        if outputs != 0
+            && let port = &self.ports[port_at(outputs).index()]
+            && let Some(class) = port.next_class()
+        {
+            self.queues.get(port_at(outputs), class).prefetch();
+            self.records.prefetch(port_at(outputs));
+        }
+        outputs & outputs.wrapping_sub(1)
     }
 
     /// Prefetches all its ports, if its `frames` will use most of them.
@@ -200,16 +192,8 @@ impl Switch {
     pub fn fetch_late(&self, frames: &Packets, network: &Network) {
         if 2 * frames.len() < self.ports.len() {
             for (_, port, header) in frames.iter() {
-                self.prefetch_output_of(Frame::new_zeroed().refill((port, header)), network);
+                self.prefetch_output_of(&Frame::read(port, header), network);
             }
-        }
-    }
-
-    #[inline(always)]
-    fn prefetch_queue(&self, output: PortId) {
-        if self.ports[output.index()].waiting > 0 {
-            self.queues.get(output, 0).prefetch(FETCHED);
-            self.records.prefetch(output);
         }
     }
 }

@@ -27,6 +27,11 @@ struct ControlQueue {
 }
 
 impl ControlQueues {
+    #[inline(always)]
+    pub fn is_empty_at(&self, output: PortId) -> bool {
+        self.0.is_empty() || !self.0.contains_key(&output)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Frame> {
         self.0.values().flat_map(|queue| &queue.frames)
     }
@@ -41,7 +46,7 @@ impl ControlQueues {
         network: &Network,
         cx: &mut Context,
     ) {
-        if is_turn_of_data(port, network) {
+        if must_wait(port, network) {
             self.queue(frame, output, port, network, cx);
         } else if has_room(port, Time::ZERO, limits, cx) {
             port.send_control::<false>(frame, usual, network, cx);
@@ -73,7 +78,7 @@ impl ControlQueues {
     #[cold]
     fn drain(&mut self, output: PortId, port: &mut Port, network: &Network, cx: &mut Context) {
         let Some(queue) = self.0.get_mut(&output) else { return };
-        while !is_turn_of_data(port, network)
+        while !must_wait(port, network)
             && let Some(frame) = queue.frames.pop_front()
         {
             queue.bytes -= network.ethernet().wire_bytes(&frame);
@@ -86,17 +91,20 @@ impl ControlQueues {
 }
 
 #[inline(always)]
-fn is_turn_of_data(port: &Port, network: &Network) -> bool {
-    port.waiting > 0
-        && match network.ethernet().switch.control_weight {
-            Some(weight) => port.control_run >= weight,
-            // Headers may take as long as the last data packet did.
-            None => {
-                let with_next =
-                    (u64::from(port.control_run) + 1) * u64::from(network.transport.wire_bytes(0));
-                port.control_run > 0 && with_next > port.data_bytes.into()
-            }
-        }
+fn must_wait(port: &Port, network: &Network) -> bool {
+    let (weight, header) = (network.ethernet().switch.control_weight, network.transport.header);
+    is_turn_of_data(port.waiting, port.control_run, port.data_bytes.into(), weight, header)
+}
+
+/// Whether data goes next, if so much is `waiting` and a `run` of control packets has followed the last data packet.
+#[inline(always)]
+pub fn is_turn_of_data(waiting: u32, run: u32, data_bytes: u32, weight: Option<u32>, header: u32) -> bool {
+    let is_spent = match weight {
+        Some(weight) => run >= weight,
+        // Headers may take as long as the last data packet did.
+        None => (run > 0) & ((u64::from(run) + 1) * u64::from(header.max(1)) > data_bytes.into()),
+    };
+    is_spent && waiting > 0
 }
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.

@@ -129,6 +129,8 @@ pub struct Headroom {
 pub struct Limits {
     /// Each private queue's bytes.
     pub queue: u32,
+    /// While no more bytes wait, a newcomer has room and is not marked. It is zero if a packet that waits alone may be marked.
+    pub calm: u32,
     /// About the longest that a packet can wait behind those of its class, at the link's full rate.
     pub queue_time: Time,
     /// How long a full control queue takes to send.
@@ -245,9 +247,12 @@ impl SwitchDesign {
                 .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
                 .map_or(Marking::NEVER, |marking| marking.scaled(share));
             let on_arrival = ecn.and_then(|ecn| ecn.on_arrival).unwrap_or(features.marks_on_arrival);
+            // The packet that is leaving counts too, so it takes two for one to wait.
+            let room = ((queue as f64 * share) as u32).max(queue.clamp(packet, 2 * packet) as u32);
+            let calm = (room - packet as u32).min(if on_arrival { marking.min } else { u32::MAX });
             Ok(Limits {
-                // The packet that is leaving counts too, so it takes two for one to wait.
-                queue: ((queue as f64 * share) as u32).max(queue.clamp(packet, 2 * packet) as u32),
+                queue: room,
+                calm: if marking.may_mark(packet as u32) { 0 } else { calm },
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))

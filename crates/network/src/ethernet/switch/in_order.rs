@@ -8,8 +8,8 @@ use super::Switch;
 use super::output::Departure;
 use super::pfc::Input;
 use crate::Network;
-use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
+use crate::ethernet::{Context, Event};
 use crate::ids::PortId;
 
 impl Switch {
@@ -45,9 +45,12 @@ impl Switch {
         Ok(())
     }
 
-    /// Follows any event but a wake-up, which may have booked a link.
+    /// Follows any event but a wake-up, which may have booked a link or changed a port.
     #[inline(always)]
-    pub fn follow_event(&mut self, network: &Network, cx: &mut Context) {
+    pub fn follow_event(&mut self, event: &Event, network: &Network, cx: &mut Context) {
+        if !matches!(event, Event::Arrival(_)) {
+            self.derived.has_dead_ports = None;
+        }
         self.record_occupancy(cx.now(), network);
         if self.due < Time::MAX {
             self.depart_through(cx.now(), network, cx);

@@ -14,7 +14,9 @@
 
 mod agenda;
 mod by_output;
+mod calm;
 mod control;
+mod derived;
 pub mod design;
 pub mod features;
 mod in_order;
@@ -31,16 +33,16 @@ mod weights;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
-use self::by_output::Derived;
 use self::control::ControlQueues;
+use self::derived::Derived;
 use self::design::{Buffer, Pfc, Pool};
 use self::lag::Lags;
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
 use self::records::Records;
-use super::advance::wake_at;
 use super::frame::{Frame, Signal};
 use super::port::{Port, PortCounters, drop_frame};
+use super::wake_up::wake_at;
 use super::{Context, Event};
 use crate::Network;
 use crate::event::{Fault, Greeting};

@@ -2,9 +2,11 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::{Random, Time};
+use warpsim_model::{Packets, Random, Time};
+use zerocopy::FromZeros;
 
 use super::Switch;
+use super::calm::{self, Tally, Terms};
 use super::control::ControlQueues;
 use super::design::Limits;
 use super::queues::{Queue, Totals};
@@ -13,6 +15,7 @@ use crate::Network;
 use crate::ethernet::Context;
 use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
 use crate::ethernet::port::{Draw, Port, report_loss};
+use crate::ethernet::slices::foresight;
 use crate::ethernet::transit::UsualTransits;
 use crate::ids::PortId;
 use crate::link_layer::link_end::Far;
@@ -52,6 +55,113 @@ impl Switch {
 }
 
 impl Output<'_> {
+    /// Takes some `frames`, which are in order, and sends what begins to leave up to the time `through`.
+    #[inline(always)]
+    pub fn advance(&mut self, frames: &mut Packets, through: Time, cx: &mut Context) {
+        #[inline(never)]
+        fn out_of_line(mut output: Output, frames: &mut Packets, through: Time, cx: &mut Context) {
+            let frame = &mut Frame::new_zeroed();
+            frames.for_each(|(time, port, header)| output.take(frame.refill((port, header)), time, cx));
+            output.depart_through(through, cx);
+            output.queues.iter_mut().for_each(Queue::release_spare);
+        }
+        out_of_line(self.reborrow(), frames, through, cx);
+    }
+
+    /// The same as far as it is [calm], at a switch that goes [by output](super::by_output). Says whether that was all. The
+    /// present interval of the time series lasts through the first of the two times.
+    #[inline(always)]
+    pub fn advance_calmly(
+        &mut self,
+        frames: &mut Packets,
+        [interval, through]: [Time; 2],
+        cx: &mut Context,
+    ) -> bool {
+        let (network, design, port) = (self.network, &self.network.ethernet().switch, &*self.port);
+        let first_class = || frames.peek().map_or(0, |(_, _, header)| Frame::read(0, header).class());
+        let class = if design.classes == 1 { 0 } else { port.next_class().unwrap_or_else(first_class) };
+        let longest = self.usual.full.length.max(self.usual.ack.length);
+        let booked_until =
+            port.free_at.max(through).saturating_add(Time(longest.0.saturating_mul(frames.len() as u64 + 1)));
+        let is_calm = !port.fragile
+            && port.backlogged & !(1 << class) == 0
+            && design.class_weights.is_none()
+            && self.control.is_empty_at(self.id)
+            && booked_until <= network.recording.window.edge(port.edges_passed)
+            && through.saturating_sub(interval) <= network.recording.sample_every;
+        if !is_calm
+            || interval < through
+                && !self.reborrow().run_calmly_apart(frames, class, [interval, booked_until], cx)
+        {
+            return false;
+        }
+        self.run_calmly(frames, class, [through, booked_until], cx)
+    }
+
+    #[inline(never)]
+    fn run_calmly_apart(
+        mut self,
+        frames: &mut Packets,
+        class: u8,
+        times: [Time; 2],
+        cx: &mut Context,
+    ) -> bool {
+        self.run_calmly(frames, class, times, cx)
+    }
+
+    /// Runs `through` the first time, within one interval. Its link will not be `booked_until` later than the second.
+    #[inline(always)]
+    fn run_calmly(
+        &mut self,
+        frames: &mut Packets,
+        class: u8,
+        [through, booked_until]: [Time; 2],
+        cx: &mut Context,
+    ) -> bool {
+        let Self { limits, usual, network, .. } = *self;
+        let (terms, tally) = (&Terms { class, limits, usual, network }, &mut Tally::default());
+        let (peer, peer_port, parent) = (self.port.peer, self.port.peer_port, self.port.parent(network));
+        let latest = booked_until.saturating_add(usual.full.flight.max(usual.ack.flight));
+        let state = (&mut *self.port, &mut self.queues[usize::from(class)], &mut *self.totals);
+        let is_through = if parent.is_none()
+            && let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest)
+        {
+            calm::run(
+                state,
+                frames,
+                through,
+                terms,
+                tally,
+                #[inline(always)]
+                move |header, is_marked, start, flight| {
+                    outlet.send(Time(start.0 + flight.0), header, Frame::through_switch(header, is_marked))
+                },
+            )
+        } else {
+            calm::run(
+                state,
+                frames,
+                through,
+                terms,
+                tally,
+                #[inline(always)]
+                |header, is_marked, start, flight| {
+                    cx.set_time(start);
+                    foresight::send((peer, peer_port, parent), header, is_marked, flight, network, cx);
+                },
+            )
+        };
+        self.queues[usize::from(class)].release_spare();
+        if tally.peak > 0 {
+            cx.set_time(through);
+            self.records.report_queue(tally.peak, network, cx);
+        }
+        if tally.marked > 0 {
+            self.records.counters_mut(self.id).marked += u64::from(tally.marked);
+        }
+        is_through
+    }
+
     /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
     #[inline(always)]
     pub fn take(&mut self, frame: &Frame, time: Time, cx: &mut Context) {
@@ -171,7 +281,11 @@ impl Output<'_> {
     pub fn send_next(&mut self, cx: &mut Context) -> Option<Departure> {
         let (mut class, start) = (self.port.next_class()?, cx.now());
         if let Some(weights) = &self.network.ethernet().switch.class_weights {
-            class = weights.choose(self.queues, self.port.backlogged & !self.port.paused, self.network);
+            class = weights.choose(
+                self.queues,
+                self.port.backlogged & !self.port.paused,
+                self.network.transport.header,
+            );
         }
         let (network, port) = (self.network, &mut *self.port);
         let queue = &mut self.queues[usize::from(class)];
@@ -205,12 +319,6 @@ impl Output<'_> {
         if !frame.has(Flag::Retransmitted) {
             self.port.add_telemetry((start, &frame), [lower_sent, lower_waiting], self.network, cx);
         }
-    }
-
-    /// Gives back memory that its queues no longer need.
-    #[inline(always)]
-    pub fn release_spare(&mut self) {
-        self.queues.iter_mut().for_each(Queue::release_spare);
     }
 
     #[inline(always)]

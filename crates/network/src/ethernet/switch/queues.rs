@@ -124,10 +124,10 @@ impl Queue {
         self.frames.release_spare();
     }
 
-    /// Prefetches about so many `packets` from its first packet on, and from its last.
+    /// Prefetches a quantum's worth of packets from its first on, and room for as many.
     #[inline(always)]
-    pub fn prefetch(&self, packets: u32) {
-        self.frames.prefetch(packets);
+    pub fn prefetch(&self) {
+        self.frames.prefetch();
     }
 }
 

@@ -50,6 +50,14 @@ impl Records {
         self.counters.get(port.index()).inspect(|counters| prefetch_at(&counters.marked));
     }
 
+    /// The last time of the interval that holds this `time`.
+    #[inline(always)]
+    pub fn interval_from(&self, time: Time, network: &Network) -> Time {
+        let every = network.recording.sample_every.0;
+        let since = time.0.wrapping_sub(self.interval_begins.0);
+        time.saturating_add(Time(every - 1 - if since < every { since } else { time.0 % every }))
+    }
+
     /// Tells the time series of a queue that is this switch's longest in the present interval. Another output may have
     /// moved on to a later interval already.
     #[inline(always)]

@@ -87,18 +87,14 @@ impl Ring {
         Self { room, head: 0, tail: count as u32 }
     }
 
-    /// Prefetches about so many `frames` from each of its ends on.
+    /// Prefetches a few lines from each of its ends on.
     #[inline(always)]
-    pub fn prefetch(&self, frames: u32) {
-        // Two frames are a little more than a cache line.
-        for nth in (0..frames).step_by(2) {
-            for end in [self.head, self.tail] {
-                let frame = self.room.as_ptr().wrapping_add(self.place(end.wrapping_add(nth)));
-                prefetch_at(frame);
-                if nth + 2 >= frames {
-                    prefetch_at(frame.wrapping_byte_add(64));
-                }
-            }
+    pub fn prefetch(&self) {
+        let (start, mask) = (self.room.as_ptr(), self.room.len().wrapping_sub(1));
+        // Half of them are taken from further on, since the room may wrap round.
+        for number in [self.head, self.head.wrapping_add(4), self.tail, self.tail.wrapping_add(4)] {
+            let frame = start.wrapping_add(number as usize & mask);
+            [0, 64, 128].into_iter().for_each(|offset| prefetch_at(frame.wrapping_byte_add(offset)));
         }
     }
 }

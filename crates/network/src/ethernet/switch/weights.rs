@@ -6,7 +6,6 @@
 use warpsim_model::Invalid;
 
 use super::queues::Queue;
-use crate::Network;
 use crate::containers::port_set::bits;
 use crate::ethernet::frame::Frame;
 use crate::scenario::keys::Keys;
@@ -37,12 +36,12 @@ impl Weights {
         Ok(Self(weights))
     }
 
-    /// Picks one of the `ready` classes, which are bits, and charges it for its first packet. The highest wins a tie.
+    /// Picks one of the `ready` classes, which are bits, and charges it for its first packet, with its `header`. The highest wins a tie.
     #[inline(never)]
-    pub(super) fn choose(&self, queues: &mut [Queue], ready: u8, network: &Network) -> u8 {
+    pub(super) fn choose(&self, queues: &mut [Queue], ready: u8, header: u32) -> u8 {
         let turn = |&class: &u32| (queues[class as usize].lead, !class);
         let class = bits(ready.into()).min_by_key(turn).expect("a class is ready") as usize;
-        let (least, bytes) = (queues[class].lead, network.ethernet().wire_bytes(queues[class].first()));
+        let (least, bytes) = (queues[class].lead, queues[class].first().payload() + header);
         queues.iter_mut().for_each(|queue| queue.lead = queue.lead.saturating_sub(least));
         queues[class].lead = (bytes << FRACTION) / self.0[class];
         class as u8

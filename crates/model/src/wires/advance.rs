@@ -1,8 +1,5 @@
 //! Running an LP through a stretch of time in one call.
 
-pub(crate) mod lanes;
-pub(crate) mod packets;
-
 use std::convert::Infallible;
 
 use crate::{Context, Impossible, Model, Packets, Time};
@@ -30,13 +27,19 @@ pub trait Advance<M: Model>: Sized {
         cx: &mut Context<M>,
     ) -> Result<(), Impossible>;
 
-    /// Prefetches what an LP points to, two calls before it has these `packets`.
+    /// A time before which an LP has no work of its own. It spares the calls that would find nothing to do.
     #[inline]
-    fn fetch_early(&self, _lp: &M::Lp, _packets: &Packets) {}
+    fn due(&self, _lp: &M::Lp) -> Time {
+        Time::ZERO
+    }
 
-    /// Prefetches what that points to in its turn, one call before.
+    /// Prefetches what an LP points to, two turns before it has these `packets`, and these `events` among others.
     #[inline]
-    fn fetch_late(&self, _lp: &M::Lp, _packets: &Packets) {}
+    fn fetch_early<'e>(&self, _lp: &M::Lp, _packets: &Packets, _events: impl Iterator<Item = &'e M::Event>) {}
+
+    /// Prefetches what that points to in its turn, one turn before.
+    #[inline]
+    fn fetch_late<'e>(&self, _lp: &M::Lp, _packets: &Packets, _events: impl Iterator<Item = &'e M::Event>) {}
 
     /// After the last call: [observes](Context::observe) the sums of what it has put off observing.
     #[inline]

@@ -65,6 +65,12 @@ impl<'a> Packets<'a> {
         self.stubs.first().map(|stub| stub.time(self.base))
     }
 
+    /// Looks at the first without taking it.
+    #[inline(always)]
+    pub fn peek(&self) -> Option<Packet<'a>> {
+        self.stubs.first().map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
