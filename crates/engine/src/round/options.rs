@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Time};
 pub struct Options {
     /// How far past GVT to run.
     pub optimism: Optimism,
-    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or visit, and by `start`
+    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or `advance`, and by `start`
     /// and `finish` in the order of the LPs. That is slow, and is for passing a failure. It needs [`Optimism::None`].
     pub is_cautious: bool,
     /// The most that a worker may hold for speculation.

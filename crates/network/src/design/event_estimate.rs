@@ -12,8 +12,7 @@ use crate::{Network, design::round_trip};
 
 /// How many flows are followed through the network, for all traffic entries together.
 const SAMPLES: usize = 32;
-/// The wake-ups that a packet costs each Ethernet switch, and each router with FIFOs at its inputs, under a fair load.
-const SWEEPS: f64 = 0.15;
+/// The wake-ups that a packet costs each router with FIFOs at its inputs, under a fair load.
 const ALLOCATIONS: f64 = 1.4;
 /// A sender that takes turns among so many messages gets no two packets acknowledged together.
 const MANY_AT_ONCE: f64 = 16.0;
@@ -22,11 +21,11 @@ pub fn expected_events(network: &Network) -> u64 {
     let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
     let events = network.traffic.iter().map(|pattern| {
         // A packet causes an arrival and a credit at each router, and one arrival at its destination.
-        // On Ethernet it causes no credits, but a wake-up at its source. With credits, a transport header is an event too.
+        // On Ethernet it causes no credits. With credits, a transport header is an event too.
         let (routers, volume) = (mean_routers(&**pattern, samples, network), pattern.volume());
         let trips = 1.0 + acks_per_packet(volume, network);
         let per_packet = match network.ethernet {
-            Some(_) => trips * ((1.0 + SWEEPS) * routers + 1.0) + 1.0,
+            Some(_) => trips * (routers + 1.0),
             None if network.router.queueing == Queueing::Fifo => {
                 trips * ((2.0 + ALLOCATIONS) * routers + 2.0)
             }

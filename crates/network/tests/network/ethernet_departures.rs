@@ -22,13 +22,12 @@ fn pairs(router: &str) -> Outcome {
 }
 
 #[test]
-fn packets_that_wait_leave_back_to_back_with_one_event_for_all_ports() {
+fn packets_that_wait_leave_back_to_back_with_no_event_of_their_own() {
     for router in ["router.queue = '1MB'", "router.shared_buffer = '8MB'", "router.pfc = true"] {
         let outcome = pairs(router);
         assert_eq!(outcome.count("completion_time_ps"), 2 * 100_000 + 30_000 + 101 * PACKET_PS, "{router}");
         let wakes = outcome.rows("events", ["event"]).into_iter().filter(|&[kind]| kind == WAKE).count();
-        // The senders may take one for each packet. Each sweep sends two packets on each port.
-        assert!(wakes <= 16 * 50 + 100, "{wakes} under {router}");
+        assert_eq!(wakes, 0, "{router}");
     }
 }
 

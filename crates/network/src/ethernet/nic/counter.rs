@@ -1,4 +1,4 @@
-//! Counting the packets that NICs send and deliver. A tour of visits adds most of them up here, and observes only the sums.
+//! Counting the packets that NICs send and deliver. Those of a quantum are mostly added up here, and it observes only the sums.
 
 use std::ops::Range;
 

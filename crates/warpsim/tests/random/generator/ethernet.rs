@@ -110,6 +110,12 @@ pub fn vary_flood_limits(dice: &mut Dice, keys: &mut Value) {
     }
 }
 
+/// Gives all classes weights, now and then.
+pub fn add_weights(dice: &mut Dice, keys: &mut Value) {
+    let weights = dice.maybe(0.2, |dice| [(); 8].map(|()| dice.pick(&[1, 2, 7, 1000])));
+    keys["router"]["class_weights"] = json!(weights);
+}
+
 fn bytes(count: u64) -> String {
     format!("{count}B")
 }

@@ -135,6 +135,7 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::convert(&mut dice("ethernet"), keys, scenario);
         ethernet::vary_flood_limits(&mut dice("flood limits"), keys);
         ethernet::vary_defaults(&mut dice("defaults"), keys);
+        ethernet::add_weights(&mut dice("weights"), keys);
     });
     if keys["router"]["kind"] == "ethernet" {
         add(Feature::LaterTransports, &mut keys, &mut scenario, &|keys, _| {

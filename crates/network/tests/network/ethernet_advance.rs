@@ -1,10 +1,10 @@
-//! The parallel engine visits an Ethernet fabric's devices in turn, and a busy switch takes its frames output by output.
+//! The parallel engine advances an Ethernet fabric's devices in turn, and a switch may take its frames output by output.
 //! Every device must be left just as the reference leaves it.
 
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::sequential::Sequential;
-use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
+use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Tuning, Worker};
 use warpsim_model::Time;
 use warpsim_network::EitherModel;
 
@@ -20,26 +20,27 @@ const BUSY: &str = r#"
     traffic = [{ kind = "uniform", size = "120kB", messages = 20, load = 0.9 }]
 "#;
 
-fn assert_states_are_the_references(keys: &str) {
-    let network = Study::whole(BUSY).with(keys).build().unwrap();
+fn assert_states_are_the_references(study: &Study, splits_calls: bool) {
+    let network = study.clone().build().unwrap();
     let EitherModel::Ethernet(model) = network.model() else { unreachable!() };
     let (layout, cuts) = (network.layout(), Vec::from_iter((1..=12).map(|nth| Time(nth * 8_765_000))));
     let plan = Partition::new(&layout, &ClusterShape::even(1, 1)).plan(0, 500);
-    let options = Options { optimism: Optimism::None, cut_at: cuts.clone(), ..Options::default() };
+    let tuning = Tuning { splits_calls, ..Tuning::default() };
+    let options = Options { tuning, optimism: Optimism::None, cut_at: cuts.clone(), ..Options::default() };
     let pool = Pool::new(&layout, &plan, Grid::new(1), &options, Time::ZERO);
     let (mut worker, mut reference) = (Worker::new(model, &pool, 0, None), Sequential::new(model));
     for time in cuts {
         let checkpoint = loop {
             match worker.step(&mut NoPeers, false).unwrap() {
                 Step::Outcome(Outcome::Cut(checkpoint)) => break checkpoint,
-                Step::Outcome(_) => panic!("it is over before {time}, with {keys}"),
+                Step::Outcome(_) => panic!("it is over before {time}, in\n{study}"),
                 _ => {}
             }
         };
         reference.run(time, u64::MAX).unwrap();
         let resumed = Sequential::resume(model, &checkpoint).unwrap();
-        assert_eq!(resumed.totals(), reference.totals(), "at {time}, with {keys}");
-        assert!(resumed.fingerprints() == reference.fingerprints(), "at {time}, with {keys}");
+        assert_eq!(resumed.totals(), reference.totals(), "at {time}, in\n{study}");
+        assert!(resumed.fingerprints() == reference.fingerprints(), "at {time}, in\n{study}");
     }
 }
 
@@ -62,6 +63,28 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
          traffic = [{ kind = 'shift', by = 1, size = '2400kB', messages = 1, arrivals = 'together' }]",
         "transport = { kind = 'roce', retransmit_after = '12us' }\nrouter.trimming = false",
     ] {
-        assert_states_are_the_references(keys);
+        assert_states_are_the_references(&Study::whole(BUSY).with(keys), false);
     }
+}
+
+#[test]
+fn so_they_have_in_three_tiers_with_classes_loss_or_pauses_however_calls_are_split() {
+    let classes = "traffic = [{ kind = 'uniform', size = '120kB', messages = 10, load = 0.45 }, \
+                   { kind = 'uniform', size = '5kB', messages = 250, load = 0.45, class = 1 }]";
+    let tiers = "topology = { children = [4, 3, 2], parents = [1, 3, 2] }\nrouter.queue = '60kB'";
+    for (nth, keys) in [
+        format!("{tiers}\n{classes}"),
+        format!("{tiers}\nrouter.class_weights = [2, 1]\n{classes}"),
+        format!("{tiers}\nrouter.ecn = {{ min = '2kB', max = '30kB', on_arrival = true }}"),
+        format!("{tiers}\nlinks.loss = 0.002"),
+        format!("{tiers}\noutput = {{ sample_every = '300ns', measure = {{ from = '20us', to = '61us' }} }}"),
+        format!("{tiers}\nhello = {{ every = '9us', dead_after = 2 }}\nfaults = [{{ kind = 'link-down', at = '9us', random = 4 }}]"),
+    ]
+    .iter()
+    .enumerate()
+    {
+        assert_states_are_the_references(&Study::whole(BUSY).with(keys), nth % 2 == 1);
+    }
+    let pauses = BUSY.replace("queue = \"20kB\", trimming = true", "pfc = true, shared_buffer = \"2MB\"");
+    assert_states_are_the_references(&Study::whole(&pauses).with(classes), true);
 }
