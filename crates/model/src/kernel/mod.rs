@@ -24,7 +24,7 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
-pub(crate) use stubs::{sort as sort_stubs, sort_few};
+pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_track};
 
 pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};

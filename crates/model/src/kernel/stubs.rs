@@ -23,8 +23,9 @@ impl Stub {
     }
 
     #[inline(always)]
-    pub(crate) fn with_turn(self, time: Time, port: u16) -> Self {
-        Self(self.0 | u64::from(Key::turn_of_port(time, port)) << PORT_SHIFT)
+    pub(crate) fn with_turn(self, arrivals: &[Arrival], base: Time) -> Self {
+        let turn = Key::turn_of_port(self.time(base), arrivals[self.place() as usize].address().port());
+        Self(self.0 | u64::from(turn) << PORT_SHIFT)
     }
 
     /// When its packet is due.
@@ -48,11 +49,9 @@ pub(crate) fn sort(
     arrivals: &[Arrival],
     [base, length]: [Time; 2],
 ) {
-    let with_turn =
-        |stub: Stub| stub.with_turn(stub.time(base), arrivals[stub.place() as usize].address().port());
+    let with_turn = |stub: Stub| stub.with_turn(arrivals, base);
     if stubs.len() <= FEW {
-        stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
-        return sort_few(stubs);
+        return sort_few(stubs, arrivals, base);
     }
     room.resize(room.len().max(stubs.len()), Stub::default());
     let sorted = match stubs.len() {
@@ -63,9 +62,24 @@ pub(crate) fn sort(
     stubs.copy_from_slice(sorted);
 }
 
-/// Sorts stubs that have their turns, and are usually few.
+/// Whether each comes at a later time than the one before, as the packets of one link do.
+#[inline(always)]
+pub(crate) fn are_in_order(stubs: &[Stub]) -> bool {
+    stubs.array_windows().all(|[one, next]| one.0 | ((1 << TIME_SHIFT) - 1) < next.0)
+}
+
+/// Puts stubs in order that are usually few.
+#[inline(always)]
+pub(crate) fn sort_track(stubs: &mut [Stub], arrivals: &[Arrival], base: Time) {
+    if !are_in_order(stubs) {
+        sort_few(stubs, arrivals, base);
+    }
+}
+
+/// Gives them their turns, and sorts them.
 #[inline(never)]
-pub(crate) fn sort_few(stubs: &mut [Stub]) {
+fn sort_few(stubs: &mut [Stub], arrivals: &[Arrival], base: Time) {
+    stubs.iter_mut().for_each(|stub| *stub = stub.with_turn(arrivals, base));
     macro_rules! by_length {
         ($($length:literal)*) => {
             match stubs.len() {

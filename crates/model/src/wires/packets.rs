@@ -1,7 +1,7 @@
 //! The packets that come to one LP in one [call](crate::Advance::advance).
 
 use super::lanes::LaneRoom;
-use crate::kernel::{Arrival, Narrow, Stub, sort_stubs};
+use crate::kernel::{Arrival, Narrow, Stub, are_in_order, sort_stubs};
 use crate::{Header, Time};
 
 /// When a packet comes, to which port, and what it is.
@@ -52,8 +52,7 @@ impl<'a> Packets<'a> {
     /// Puts them in the order in which the handler would get them. Those of one link nearly always have it already.
     #[inline(always)]
     pub fn sort(&mut self) {
-        let is_before = |[one, next]: &[Stub; 2]| one.time(Time::ZERO) < next.time(Time::ZERO);
-        if !self.stubs.array_windows().all(is_before) {
+        if !are_in_order(self.stubs) {
             let PacketRoom { length, spare, .. } = self.room.as_mut().expect("these can only be looked at");
             sort_stubs(self.stubs, spare, self.arrivals, [self.base, *length]);
         }
@@ -62,13 +61,40 @@ impl<'a> Packets<'a> {
     /// When the first comes.
     #[inline(always)]
     pub fn peek_time(&self) -> Option<Time> {
-        self.stubs.first().map(|stub| stub.time(self.base))
+        self.time_of(0)
+    }
+
+    /// When the `nth` comes.
+    #[inline(always)]
+    pub fn time_of(&self, nth: usize) -> Option<Time> {
+        self.stubs.get(nth).map(|stub| stub.time(self.base))
     }
 
     /// Looks at the first without taking it.
     #[inline(always)]
     pub fn peek(&self) -> Option<Packet<'a>> {
-        self.stubs.first().map(|&stub| packet_of(stub, self.arrivals, self.base))
+        self.get(0)
+    }
+
+    /// The same for the `nth`.
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> Option<Packet<'a>> {
+        self.stubs.get(nth).map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
+    /// Takes the first so many.
+    #[inline(always)]
+    pub fn skip_first(&mut self, count: usize) {
+        self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
+    }
+
+    /// Whether there is an `nth`, and it comes before the one at some `place` among `others` of the same call, if there is one.
+    #[inline(always)]
+    pub fn precedes(&self, nth: usize, others: &Packets, place: usize) -> bool {
+        let with_turn = |stub: &Stub| stub.with_turn(self.arrivals, self.base);
+        self.stubs
+            .get(nth)
+            .is_some_and(|own| others.stubs.get(place).is_none_or(|other| with_turn(own) < with_turn(other)))
     }
 
     /// Looks at them without taking any.

@@ -71,7 +71,7 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
 fn so_they_have_in_three_tiers_with_classes_loss_or_pauses_however_calls_are_split() {
     let classes = "traffic = [{ kind = 'uniform', size = '120kB', messages = 10, load = 0.45 }, \
                    { kind = 'uniform', size = '5kB', messages = 250, load = 0.45, class = 1 }]";
-    let tiers = "topology = { children = [4, 3, 2], parents = [1, 3, 2] }\nrouter.queue = '60kB'";
+    let tiers = "topology = { children = [4, 3, 2], parents = [1, 3, 2] }\nrouter.queue = '60kB'\nlinks.latency.local = '90ns'";
     for (nth, keys) in [
         format!("{tiers}\n{classes}"),
         format!("{tiers}\nrouter.class_weights = [2, 1]\n{classes}"),

@@ -3,14 +3,18 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use warpsim_model::{Impossible, Lanes, Packet, Packets, Time, prefetch_one};
+use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_one};
 
 use super::Switch;
+use super::calm::{self, Tally, Terms};
 use super::derived::needs_care;
 use super::design::Buffer;
+use super::output::take_first;
 use crate::Network;
 use crate::ethernet::Context;
-use crate::ethernet::frame::Frame;
+use crate::ethernet::frame::{Frame, Kind};
+use crate::ethernet::port::Port;
+use crate::ethernet::slices::foresight;
 use crate::ids::PortId;
 
 /// An output's queue is fetched so many outputs ahead.
@@ -27,11 +31,16 @@ impl Switch {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let interval = self.records.interval_from(cx.now(), network);
-        if self.may_go_by_output(frames.len(), network)
-            && let Some((lanes, asks_rule)) = self.deal(frames, network, cx)
-        {
-            self.advance_by_output(lanes, asks_rule, [interval, through], network, cx);
-            return Ok(());
+        if self.may_go_by_output(frames.len(), network) {
+            let is_sound =
+                !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
+            if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
+                self.advance_by_output(lanes, false, [interval, through], network, cx);
+                return Ok(());
+            } else if let Some(lanes) = self.deal_by_rule(frames, network, cx) {
+                self.advance_by_output(lanes, true, [interval, through], network, cx);
+                return Ok(());
+            }
         }
         self.advance_in_order(frames, through, network, cx)
     }
@@ -64,34 +73,28 @@ impl Switch {
         derived.is_carefree
     }
 
-    /// Deals frames out, unless one needs care or has no path. It also says whether the routing rule was asked about any.
+    /// Deals frames out to their outputs, the data apart from the control, unless one needs care or the routing rule.
     #[inline(never)]
-    fn deal<'a>(
+    fn deal_plainly<'a>(&self, frames: &'a mut Packets, network: &Network) -> Option<Lanes<'a>> {
+        frames.deal(
+            self.ports.len(),
+            #[inline(always)]
+            |(_, port, header)| lane(self.output_by_fields(|| Frame::read(port, header), network)?, header),
+        )
+    }
+
+    /// The same, unless one needs care or has no path.
+    #[inline(never)]
+    fn deal_by_rule<'a>(
         &mut self,
         frames: &'a mut Packets,
         network: &Network,
         cx: &mut Context,
-    ) -> Option<(Lanes<'a>, bool)> {
-        let has_dead_ports =
-            *self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
-        let mut asks_rule = false;
-        let lanes = frames.deal(
-            self.ports.len(),
-            #[inline(always)]
-            |(time, port, header)| {
-                let frame = &Frame::read(port, header);
-                let output = self.plain_output(frame, network);
-                match output.filter(|output| !(has_dead_ports && self.ports[output.index()].dead)) {
-                    _ if needs_care(frame) => None,
-                    Some(output) => Some(output.0),
-                    None => {
-                        asks_rule = true;
-                        self.reroute((time, port, header), network, cx).map(|(output, _)| output.0)
-                    }
-                }
-            },
-        )?;
-        Some((lanes, asks_rule))
+    ) -> Option<Lanes<'a>> {
+        frames.deal(self.ports.len(), |packet @ (_, port, header)| {
+            let output = self.live_plain_output(&Frame::read(port, header), network);
+            lane(output.or_else(|| Some(self.reroute(packet, network, cx)?.0))?, header)
+        })
     }
 
     /// The output that the routing rule gives a frame, and the frame as it leaves that.
@@ -134,11 +137,10 @@ impl Switch {
                 if asks_rule {
                     self.take_routed(id, frames, network, cx);
                 }
-                let mut output = self.output(id, network);
-                if !output.advance_calmly(frames, [interval, through], cx) {
-                    output.advance(frames, through, cx);
+                if !self.advance_calmly(id, frames, [interval, through], network, cx) {
+                    self.output(id, network).advance(frames, through, cx);
                 }
-                let departure = output.port.departure().unwrap_or(Time::MAX);
+                let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
                 (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
             }
             self.derived.agenda(&self.ports).words_mut()[nth] = listed;
@@ -146,22 +148,119 @@ impl Switch {
         self.due = due;
     }
 
+    /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
+    #[inline(always)]
+    fn advance_calmly<'a>(
+        &mut self,
+        id: PortId,
+        frames: &mut [Packets<'a>; 2],
+        [interval, through]: [Time; 2],
+        network: &'a Network,
+        cx: &mut Context,
+    ) -> bool {
+        let (design, port, [data, control]) =
+            (&network.ethernet().switch, &mut self.ports[id.index()], &*frames);
+        let (limits, usual) = (design.limits(port.link), port.usual(network));
+        let class = if design.classes == 1 {
+            Some(0)
+        } else {
+            sole_class(port, data).filter(|_| design.class_weights.is_none())
+        };
+        let longest = usual.full.length.max(usual.ack.length);
+        let booked_until = port
+            .free_at
+            .max(through)
+            .saturating_add(Time(longest.0.saturating_mul(control.len() as u64 + 1)));
+        let is_calm = !port.fragile
+            && u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
+                <= limits.calm.into()
+            && self.control.is_empty_at(id)
+            && booked_until <= network.recording.window.edge(port.edges_passed)
+            && through.saturating_sub(interval) <= network.recording.sample_every;
+        let Some(class) = class.filter(|_| is_calm) else { return false };
+        let known = if through <= interval {
+            self.records.longest_through(interval, network).min(port.peak_queue)
+        } else {
+            0
+        };
+        let tally = Tally { interval, known, peaks: [0; 2], marked: 0 };
+        let terms = &mut Terms { class, through, limits, usual, network, tally };
+        let (way @ (peer, peer_port, parent), (queues, totals)) =
+            (port.way(network), self.queues.of_output(id));
+        let (queue, latest) = (
+            &mut queues[usize::from(class)],
+            booked_until.saturating_add(usual.full.flight.max(usual.ack.flight)),
+        );
+        let is_through = if parent.is_none()
+            && let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest)
+        {
+            calm::run(
+                (port, queue, totals),
+                frames,
+                terms,
+                #[inline(always)]
+                move |header: &Header, is_marked, start: Time, flight: Time| {
+                    outlet.send(Time(start.0 + flight.0), header, Frame::through_switch(header, is_marked));
+                },
+            )
+        } else {
+            calm::run(
+                (port, queue, totals),
+                frames,
+                terms,
+                #[inline(always)]
+                |header: &Header, is_marked, start, flight| {
+                    cx.set_time(start);
+                    foresight::send(way, header, is_marked, flight, network, cx);
+                },
+            )
+        };
+        queue.release_spare();
+        if terms.tally.peaks != [0; 2] || terms.tally.marked > 0 {
+            self.record(id, terms, cx);
+        }
+        is_through
+    }
+
+    #[inline(never)]
+    fn record(&mut self, output: PortId, Terms { tally, through, network, .. }: &Terms, cx: &mut Context) {
+        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(*through), *through]) {
+            if peak > 0 {
+                let port = &mut self.ports[output.index()];
+                port.peak_queue = port.peak_queue.max(peak);
+                cx.set_time(time);
+                self.records.report_queue(peak, network, cx);
+            }
+        }
+        if tally.marked > 0 {
+            self.records.counters_mut(output).marked += u64::from(tally.marked);
+        }
+    }
+
     /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
     #[inline(never)]
-    fn take_routed(&mut self, output: PortId, frames: &mut Packets, network: &Network, cx: &mut Context) {
+    fn take_routed(
+        &mut self,
+        output: PortId,
+        frames: &mut [Packets; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let is_plain = |switch: &Self, (_, port, header): Packet| {
             switch.live_plain_output(&Frame::read(port, header), network).is_some()
         };
-        let count = frames
-            .iter()
-            .enumerate()
-            .filter(|&(_, packet)| !is_plain(self, packet))
-            .last()
-            .map_or(0, |(nth, _)| nth + 1);
-        for packet @ (time, port, header) in frames.take(count) {
-            let routed = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
-            let frame = routed.map_or(Frame::read(port, header), |(_, frame)| frame);
-            self.output(output, network).take(&frame, time, cx);
+        let mut routed =
+            frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
+        while routed > 0
+            && let Some(packet @ (time, port, header)) = take_first(frames)
+        {
+            let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
+            routed -= usize::from(rerouted.is_some());
+            self.output(output, network).take(
+                &rerouted.map_or(Frame::read(port, header), |(_, frame)| frame),
+                time,
+                cx,
+            );
         }
     }
 
@@ -196,4 +295,20 @@ impl Switch {
             }
         }
     }
+}
+
+/// The lane and the track of the frame that has this `header`, unless it needs care.
+#[inline(always)]
+fn lane(output: PortId, header: &Header) -> Option<(u16, bool)> {
+    let frame = &Frame::read(0, header);
+    (!needs_care(frame)).then_some((output.0, frame.kind() != Kind::Data))
+}
+
+/// The class of all that waits at a port and of the `data` that comes to it, if that is one.
+#[inline(never)]
+fn sole_class(port: &Port, data: &Packets) -> Option<u8> {
+    let classes = data
+        .iter()
+        .fold(port.backlogged, |classes, (_, _, header)| classes | 1 << Frame::read(0, header).class());
+    (classes.count_ones() <= 1).then(|| classes.checked_ilog2().unwrap_or(0) as u8)
 }

@@ -1,11 +1,13 @@
-//! Taking an output through a *calm* stretch, in which its link is sound, one class has data, and every frame has room. Nearly
+//! Taking an output through a *calm* stretch, in which its link is sound, one class has data, and all of that has room. Nearly
 //! all are such.
 //!
-//! Nothing is then to be decided but when each frame leaves, and whether it is marked. So the output's state stays in
-//! registers, and a packet joins the queue only if it is still there at the end. The first frame that needs any other
-//! decision ends the stretch, and goes to the [output](super::output) like all after it.
+//! Data then leaves in the order in which it came, each packet as soon as it has come and the link is free, and only a control
+//! packet that comes before then can delay it. So there is no need to take the two kinds in turn. A packet joins the queue only
+//! if it is still there at the end, and the queue's length is worked out only where it may be a record or bring a mark.
+//!
+//! A control packet that may have to wait or be dropped ends the stretch. It goes to the [output](super::output), like all after it.
 
-use std::hint::{cold_path, select_unpredictable};
+use std::hint::cold_path;
 
 use warpsim_model::{Header, Packets, Time};
 
@@ -17,97 +19,236 @@ use crate::ethernet::frame::{Frame, Kind};
 use crate::ethernet::port::{Draw, Port};
 use crate::ethernet::transit::UsualTransits;
 
-/// So many of a stretch's data packets may wait at once. It is a power of two.
-const MOST_HELD: usize = 16;
-
 /// What applies to an output.
 pub struct Terms<'a> {
     pub class: u8,
+    pub through: Time,
     pub limits: &'a Limits,
     pub usual: &'a UsualTransits,
     pub network: &'a Network,
+    pub tally: Tally,
 }
 
-/// What is left to be recorded after a stretch.
-#[derive(Default)]
+/// What is to be recorded after a stretch.
 pub struct Tally {
-    /// The most bytes that waited.
-    pub peak: u32,
+    /// The last time of the interval of the time series in which the stretch begins.
+    pub interval: Time,
+    /// A queue of so many bytes is no record, either of its port or of that interval.
+    pub known: u32,
+    /// The most bytes above that which have waited, in that interval and in the next.
+    pub peaks: [u32; 2],
     pub marked: u32,
 }
 
-/// Takes `frames`, and sends what begins to leave, up to the time `through`. `send` is given each frame's header, whether it is
-/// to be marked, when it begins to leave, and how long it then takes to arrive. Returns whether it got that far.
+/// Puts a frame on the link, given its header, whether it is to be marked, when it begins to leave, and how long it then takes
+/// to arrive.
+pub trait Send: FnMut(&Header, bool, Time, Time) {}
+
+impl<F: FnMut(&Header, bool, Time, Time)> Send for F {}
+
+struct Stretch<'a, 'p, S> {
+    port: &'a mut Port,
+    terms: &'a mut Terms<'p>,
+    data: &'a Packets<'p>,
+    control: &'a Packets<'p>,
+    send: S,
+    free_at: Time,
+    /// How many of the `data` have left, and how many are known to have come. How many of the `control` packets have left.
+    left: usize,
+    seen: usize,
+    booked: usize,
+    /// No data may begin to leave from this time on, until the next control packet or the stretch's end is seen to.
+    limit: Time,
+    /// The bytes that have been seen to come and have not left; and those of all that has not left, if all of the `data` are full.
+    waiting: u32,
+    at_most: u32,
+    /// While no more than this waits, it need not be known how much does.
+    quiet: u32,
+    /// Whether data has waited during all of the port's run of control packets.
+    is_counting: bool,
+}
+
+/// Why a packet has not left.
+#[derive(PartialEq)]
+enum Stop {
+    Through,
+    NotCalm,
+}
+
+/// Takes an output's `data` and `control` packets, and sends what begins to leave. It leaves those from the first that is not calm on.
 #[inline(never)]
-pub fn run(
+pub fn run<'p>(
     (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
-    frames: &mut Packets,
-    through: Time,
-    &Terms { class, limits, usual, network }: &Terms,
-    tally: &mut Tally,
-    mut send: impl FnMut(&Header, bool, Time, Time),
+    [data, control]: &mut [Packets<'p>; 2],
+    terms: &mut Terms<'p>,
+    send: impl Send,
 ) -> bool {
-    let (header_bytes, weight) = (network.transport.header, network.ethernet().switch.control_weight);
-    let (mut free_at, mut waiting, mut run) = (port.free_at, port.waiting, port.control_run);
-    let (mut gone_at, mut data_bytes, mut sent) = (port.data_gone_at, u32::from(port.data_bytes), 0);
-    let (mut first, mut end, mut peak, mut rest) = (0, 0, 0, std::mem::take(frames));
-    // The packets from the `first` to the `end` wait behind those of the queue, each with its input.
-    let (mut held, mut inputs): ([&Header; MOST_HELD], _) = ([&[0; _]; _], [0; MOST_HELD]);
-    let is_through = loop {
-        let next = rest.peek_time().filter(|&time| time <= through);
-        while waiting > 0 && free_at <= next.unwrap_or(through) {
-            let is_queued = queue.bytes() > 0;
-            let header = if is_queued { queue.first().header_bytes() } else { held[first % MOST_HELD] };
-            data_bytes = Frame::read(0, header).payload() + header_bytes;
-            let transit = port.transit(data_bytes, &usual.full, network);
-            let is_marked = limits.marking.marks(waiting, || port.random(Draw::Mark, free_at.0, network));
-            send(header, is_marked, free_at, transit.flight);
-            match is_queued {
-                true => queue.pop(data_bytes, totals),
-                false => first += 1,
-            }
-            tally.marked += u32::from(is_marked);
-            (free_at.0, waiting, sent) =
-                (free_at.0 + transit.length.0, waiting - data_bytes, sent + u64::from(data_bytes));
-            (gone_at, run) = (free_at, 0);
-        }
-        let Some((time, input, header)) = rest.peek().filter(|_| next.is_some()) else { break true };
-        let frame = Frame::read(input, header);
-        if frame.kind() == Kind::Data {
-            let with_it = waiting + frame.payload() + header_bytes;
-            if with_it > limits.calm || frame.class() != class || end - first == MOST_HELD {
-                cold_path();
-                break false;
-            }
-            // One that finds the link free has not waited, and leaves before the next frame is taken.
-            peak = select_unpredictable(free_at > time, peak.max(with_it), peak);
-            run = select_unpredictable(waiting > 0, run, 0);
-            (held[end % MOST_HELD], inputs[end % MOST_HELD], end) = (header, input, end + 1);
-            (waiting, free_at) = (with_it, free_at.max(time));
-        } else {
-            let backlog = free_at.saturating_sub(gone_at.max(time));
-            let is_held_back = is_turn_of_data(waiting, run, data_bytes, weight, header_bytes);
-            if is_held_back || backlog >= limits.control_backlog || frame.kind() == Kind::Trimmed {
-                cold_path();
-                break false;
-            }
-            free_at = free_at.max(time);
-            send(header, false, free_at, usual.ack.flight);
-            (free_at.0, sent, run) =
-                (free_at.0 + usual.ack.length.0, sent + u64::from(usual.ack.bytes), run.saturating_add(1));
-        }
-        rest.next();
+    let at_most = port.waiting + data.len() as u32 * terms.usual.full.bytes;
+    let (free_at, waiting, quiet) =
+        (port.free_at, port.waiting, terms.limits.marking.least().min(terms.tally.known));
+    let (left, seen, booked, limit, is_counting) = (0, 0, 0, Time::ZERO, waiting > 0);
+    let mut it = Stretch {
+        port,
+        terms,
+        data,
+        control,
+        send,
+        free_at,
+        left,
+        seen,
+        booked,
+        limit,
+        waiting,
+        at_most,
+        quiet,
+        is_counting,
     };
-    for nth in first..end {
-        let frame = Frame::read(inputs[nth % MOST_HELD], held[nth % MOST_HELD]);
-        queue.push(&frame, frame.payload() + header_bytes, totals);
+    it.look_at_control();
+    let stop = it.send_all(queue, totals).err();
+    let is_calm = stop != Some(Stop::NotCalm);
+    let taken = if is_calm {
+        data.len()
+    } else {
+        (it.left..data.len()).find(|&nth| control.precedes(it.booked, data, nth)).unwrap_or(data.len())
+    };
+    if it.left < taken {
+        it.keep(taken, queue, totals);
     }
-    if gone_at != port.data_gone_at {
-        port.note_data(data_bytes, class);
+    let Stretch { port, terms, free_at, booked, at_most: rest, .. } = it;
+    (port.free_at, port.waiting, port.backlogged) =
+        (free_at, queue.bytes(), u8::from(queue.bytes() > 0) << terms.class);
+    port.bytes_sent += u64::from(at_most - rest) + booked as u64 * u64::from(terms.usual.ack.bytes);
+    data.skip_first(taken);
+    control.skip_first(booked);
+    is_calm
+}
+
+impl<S: Send> Stretch<'_, '_, S> {
+    #[inline(always)]
+    fn send_all(&mut self, queue: &mut Queue, totals: &mut Totals) -> Result<(), Stop> {
+        while queue.bytes() > 0 {
+            let bytes = self.depart(queue.first().header_bytes(), None)?;
+            queue.pop(bytes, totals);
+            self.waiting = self.waiting.wrapping_sub(bytes);
+        }
+        while let Some((time, _, header)) = self.data.get(self.left) {
+            let bytes = self.depart(header, Some(time))?;
+            self.left += 1;
+            // One that has not been seen has found the link free, or else nothing more need be seen.
+            self.waiting = self.waiting.saturating_sub(bytes);
+            self.seen = self.seen.max(self.left);
+        }
+        while self.booked < self.control.len() {
+            self.book(false)?;
+        }
+        Ok(())
     }
-    (port.free_at, port.data_gone_at, port.waiting, port.control_run) = (free_at, gone_at, waiting, run);
-    (port.backlogged, port.peak_queue) = (u8::from(waiting > 0) << class, port.peak_queue.max(peak));
-    port.bytes_sent += sent;
-    (*frames, tally.peak) = (rest, peak);
-    is_through
+
+    /// Sends the first data packet, which comes at this `time` unless it is in the queue, and returns its size.
+    #[inline(always)]
+    fn depart(&mut self, header: &Header, time: Option<Time>) -> Result<u32, Stop> {
+        let start = loop {
+            let start = time.map_or(self.free_at, |time| self.free_at.max(time));
+            if start < self.limit {
+                break start;
+            } else if self.booked == self.control.len() {
+                return Err(Stop::Through);
+            }
+            let next = self.limit;
+            let has_come = time.is_none_or(|time| {
+                time < next || time == next && !self.control.precedes(self.booked, self.data, self.left)
+            });
+            if has_come && start == next {
+                break start;
+            }
+            self.book(has_come)?;
+        };
+        let Terms { usual, network, limits, .. } = *self.terms;
+        let mut is_marked = false;
+        if self.at_most > self.quiet {
+            self.see_before(start);
+            is_marked = limits.marking.marks(self.waiting, || self.port.random(Draw::Mark, start.0, network));
+            if is_marked {
+                self.terms.tally.marked += 1;
+            }
+        }
+        let bytes = Frame::read(0, header).payload() + network.transport.header;
+        let transit = self.port.transit(bytes, &usual.full, network);
+        (self.send)(header, is_marked, start, transit.flight);
+        (self.free_at, self.at_most) = (Time(start.0 + transit.length.0), self.at_most - bytes);
+        self.port.note_data(bytes, self.terms.class);
+        (self.port.data_gone_at, self.port.control_run) = (self.free_at, 0);
+        Ok(bytes)
+    }
+
+    /// Counts the data that comes before some time, and finds the link busy.
+    #[inline(always)]
+    fn see_before(&mut self, end: Time) {
+        while self.data.time_of(self.seen).is_some_and(|time| time < end) {
+            self.see_next();
+        }
+    }
+
+    #[inline(always)]
+    fn see_next(&mut self) {
+        let Some((time, _, header)) = self.data.get(self.seen) else { return };
+        (self.seen, self.waiting) = (
+            self.seen + 1,
+            self.waiting + Frame::read(0, header).payload() + self.terms.network.transport.header,
+        );
+        if self.waiting > self.terms.tally.known {
+            cold_path();
+            let Terms { tally, through, .. } = self.terms;
+            let peak = &mut tally.peaks[usize::from(time > tally.interval)];
+            *peak = self.waiting.max(*peak);
+            tally.known = if *through <= tally.interval { self.waiting } else { 0 };
+        }
+    }
+
+    /// Sends the next control packet, at a time when data waits or does not.
+    #[inline(always)]
+    fn book(&mut self, data_waits: bool) -> Result<(), Stop> {
+        let (time, _, header) = self.control.get(self.booked).ok_or(Stop::Through)?;
+        let (Terms { usual, network, limits, .. }, port) = (&*self.terms, &mut *self.port);
+        if data_waits && !self.is_counting {
+            port.control_run = 0;
+        }
+        self.is_counting = data_waits;
+        let weight = network.ethernet().switch.control_weight;
+        if data_waits
+            && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, network.transport.header)
+            || self.free_at.saturating_sub(port.data_gone_at.max(time)) >= limits.control_backlog
+            || Frame::read(0, header).kind() == Kind::Trimmed
+        {
+            cold_path();
+            return Err(Stop::NotCalm);
+        }
+        let start = self.free_at.max(time);
+        (self.send)(header, false, start, usual.ack.flight);
+        (self.free_at, port.control_run) =
+            (Time(start.0 + usual.ack.length.0), port.control_run.saturating_add(1));
+        self.booked += 1;
+        self.look_at_control();
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn look_at_control(&mut self) {
+        self.limit = self.control.time_of(self.booked).unwrap_or(Time(self.terms.through.0 + 1));
+    }
+
+    /// Puts the data that has not left, up to the `end`, in the queue.
+    #[inline(always)]
+    fn keep(&mut self, end: usize, queue: &mut Queue, totals: &mut Totals) {
+        if !self.is_counting && queue.bytes() == 0 {
+            self.port.control_run = 0;
+        }
+        while self.at_most > self.quiet && self.seen < end {
+            self.see_next();
+        }
+        for (_, input, header) in (self.left..end).filter_map(|nth| self.data.get(nth)) {
+            let frame = Frame::read(input, header);
+            queue.push(&frame, frame.payload() + self.terms.network.transport.header, totals);
+        }
+    }
 }

@@ -93,18 +93,17 @@ impl ControlQueues {
 #[inline(always)]
 fn must_wait(port: &Port, network: &Network) -> bool {
     let (weight, header) = (network.ethernet().switch.control_weight, network.transport.header);
-    is_turn_of_data(port.waiting, port.control_run, port.data_bytes.into(), weight, header)
+    port.waiting > 0 && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, header)
 }
 
-/// Whether data goes next, if so much is `waiting` and a `run` of control packets has followed the last data packet.
+/// Whether data goes next, if any waits and a `run` of control packets has followed the last data packet.
 #[inline(always)]
-pub fn is_turn_of_data(waiting: u32, run: u32, data_bytes: u32, weight: Option<u32>, header: u32) -> bool {
-    let is_spent = match weight {
+pub fn is_turn_of_data(run: u32, data_bytes: u32, weight: Option<u32>, header: u32) -> bool {
+    match weight {
         Some(weight) => run >= weight,
         // Headers may take as long as the last data packet did.
         None => (run > 0) & ((u64::from(run) + 1) * u64::from(header.max(1)) > data_bytes.into()),
-    };
-    is_spent && waiting > 0
+    }
 }
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.

@@ -129,7 +129,7 @@ pub struct Headroom {
 pub struct Limits {
     /// Each private queue's bytes.
     pub queue: u32,
-    /// While no more bytes wait, a newcomer has room and is not marked. It is zero if a packet that waits alone may be marked.
+    /// While no more bytes wait, a newcomer has room and is not marked.
     pub calm: u32,
     /// About the longest that a packet can wait behind those of its class, at the link's full rate.
     pub queue_time: Time,
@@ -154,6 +154,12 @@ impl Marking {
     #[inline(always)]
     pub fn may_mark(&self, bytes: u32) -> bool {
         bytes > self.min
+    }
+
+    /// The longest queue that it never marks.
+    #[inline(always)]
+    pub fn least(&self) -> u32 {
+        self.min
     }
 
     /// Whether to mark a packet that is in a queue of so many `bytes`.
@@ -252,7 +258,7 @@ impl SwitchDesign {
             let calm = (room - packet as u32).min(if on_arrival { marking.min } else { u32::MAX });
             Ok(Limits {
                 queue: room,
-                calm: if marking.may_mark(packet as u32) { 0 } else { calm },
+                calm,
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))

@@ -58,6 +58,13 @@ impl Records {
         time.saturating_add(Time(every - 1 - if since < every { since } else { time.0 % every }))
     }
 
+    /// A queue that is no record in the interval that ends with this time.
+    #[inline(always)]
+    pub fn longest_through(&self, last: Time, network: &Network) -> u32 {
+        let is_present = last.0.wrapping_sub(self.interval_begins.0) < network.recording.sample_every.0;
+        if is_present { self.longest_queue } else { 0 }
+    }
+
     /// Tells the time series of a queue that is this switch's longest in the present interval. Another output may have
     /// moved on to a later interval already.
     #[inline(always)]
