@@ -24,9 +24,8 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
-pub(crate) use stubs::{sort as sort_stubs, sort_few};
+pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_track};
 
-pub use crate::advance::packets::{PacketRoom, packets};
 pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
@@ -37,6 +36,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
+pub use crate::wires::packets::{PacketRoom, packets};
 pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.

@@ -3,56 +3,22 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use warpsim_model::{Impossible, Lanes, Packets, Portable, Time, prefetch_one};
-use zerocopy::FromZeros;
+use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_one};
 
 use super::Switch;
-use super::agenda::Agenda;
+use super::calm::{self, Tally, Terms};
+use super::derived::needs_care;
 use super::design::Buffer;
+use super::output::take_first;
 use crate::Network;
-use crate::containers::port_set::bits;
 use crate::ethernet::Context;
-use crate::ethernet::frame::{Flag, Frame};
+use crate::ethernet::frame::{Frame, Kind};
 use crate::ethernet::port::Port;
+use crate::ethernet::slices::foresight;
 use crate::ids::PortId;
 
-/// So many packets of an output's queue are fetched.
-const FETCHED: u32 = 6;
-
-/// What follows from the rest of a switch, and is worked out when it is first needed.
-#[derive(Default, Portable)]
-pub struct Derived {
-    agenda: Option<Agenda>,
-    is_independent: Option<bool>,
-    /// Whether no frame that waits [needs care](needs_care). If that is not known, it is looked into after so many more frames.
-    is_carefree: bool,
-    frames_until_look: usize,
-}
-
-impl Derived {
-    #[inline(always)]
-    pub fn agenda(&mut self, ports: &[Port]) -> &mut Agenda {
-        self.agenda.get_or_insert_with(|| Agenda::of(ports))
-    }
-
-    /// For a frame that is taken in the order of time.
-    #[inline(always)]
-    pub fn note(&mut self, frame: &Frame) {
-        self.is_carefree &= !needs_care(frame);
-    }
-}
-
-impl std::fmt::Debug for Derived {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("…")
-    }
-}
-
-/// Whether it may make its output send an event that is not narrow.
-#[inline(always)]
-fn needs_care(frame: &Frame) -> bool {
-    frame.has(Flag::Watched) || frame.header_on_link::<false>(1).is_none()
-}
+/// An output's queue is fetched so many outputs ahead.
+const AHEAD: usize = 3;
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -64,14 +30,17 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if frames.is_empty() && self.due > through {
-            return Ok(());
-        }
-        if self.may_go_by_output(frames.len(), network)
-            && let Some((lanes, asks_rule)) = self.deal(frames, network, cx)
-        {
-            self.advance_by_output(lanes, asks_rule, through, network, cx);
-            return Ok(());
+        let interval = self.records.interval_from(cx.now(), network);
+        if self.may_go_by_output(frames.len(), network) {
+            let is_sound =
+                !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
+            if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
+                self.advance_by_output(lanes, false, [interval, through], network, cx);
+                return Ok(());
+            } else if let Some(lanes) = self.deal_by_rule(frames, network, cx) {
+                self.advance_by_output(lanes, true, [interval, through], network, cx);
+                return Ok(());
+            }
         }
         self.advance_in_order(frames, through, network, cx)
     }
@@ -104,68 +73,74 @@ impl Switch {
         derived.is_carefree
     }
 
-    /// Deals frames out, unless one needs care or has no path. It also says whether the routing rule was asked about any.
+    /// Deals frames out to their outputs, the data apart from the control, unless one needs care or the routing rule.
     #[inline(never)]
-    fn deal<'a>(
+    fn deal_plainly<'a>(&self, frames: &'a mut Packets, network: &Network) -> Option<Lanes<'a>> {
+        frames.deal(
+            self.ports.len(),
+            #[inline(always)]
+            |(_, port, header)| lane(self.output_by_fields(|| Frame::read(port, header), network)?, header),
+        )
+    }
+
+    /// The same, unless one needs care or has no path.
+    #[inline(never)]
+    fn deal_by_rule<'a>(
         &mut self,
         frames: &'a mut Packets,
         network: &Network,
         cx: &mut Context,
-    ) -> Option<(Lanes<'a>, bool)> {
-        let mut asks_rule = false;
-        let lanes = frames.deal(
-            self.ports.len(),
-            #[inline(always)]
-            |(time, port, header)| {
-                let frame = &mut Frame::new_zeroed();
-                frame.refill((port, header));
-                if needs_care(frame) {
-                    return None;
-                }
-                let output = self.live_plain_output(frame, network).or_else(|| {
-                    std::hint::cold_path();
-                    asks_rule = true;
-                    cx.set_time(time);
-                    self.ask_rule(&mut { *frame }, network, cx)
-                });
-                Some(output?.0)
-            },
-        )?;
-        Some((lanes, asks_rule))
+    ) -> Option<Lanes<'a>> {
+        frames.deal(self.ports.len(), |packet @ (_, port, header)| {
+            let output = self.live_plain_output(&Frame::read(port, header), network);
+            lane(output.or_else(|| Some(self.reroute(packet, network, cx)?.0))?, header)
+        })
     }
 
+    /// The output that the routing rule gives a frame, and the frame as it leaves that.
+    #[cold]
+    #[inline(never)]
+    fn reroute(
+        &mut self,
+        (time, port, header): Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<(PortId, Frame)> {
+        let mut frame = Frame::read(port, header);
+        cx.set_time(time);
+        Some((self.ask_rule(&mut frame, network, cx)?, frame))
+    }
+
+    /// The interval of the time series in which the call begins lasts `through` the first of two times, and the call the second.
     #[inline(never)]
     fn advance_by_output(
         &mut self,
         mut lanes: Lanes,
         asks_rule: bool,
-        through: Time,
+        [interval, through]: [Time; 2],
         network: &Network,
         cx: &mut Context,
     ) {
-        let (mut due, frame) = (Time::MAX, &mut Frame::new_zeroed());
+        let mut due = Time::MAX;
         for nth in 0..lanes.used().len() {
             let (mut busy, mut listed) =
                 (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
+            let (port_at, mut ahead) =
+                (|bits: u64| PortId(64 * nth as u16 + bits.trailing_zeros() as u16), busy);
+            for _ in 0..AHEAD {
+                ahead = self.prefetch_next(ahead, port_at);
+            }
             while busy != 0 {
-                let (bit, id) =
-                    (busy & busy.wrapping_neg(), PortId(64 * nth as u16 + busy.trailing_zeros() as u16));
-                busy ^= bit;
-                if let Some(ahead) = bits(busy).nth(1) {
-                    self.prefetch_queue(PortId(64 * nth as u16 + ahead as u16));
-                }
+                let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
+                (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
+                let frames = &mut lanes.packets(id.index());
                 if asks_rule {
-                    self.take_routed(id, &mut lanes, network, cx);
+                    self.take_routed(id, frames, network, cx);
                 }
-                let mut output = self.output(id, network);
-                if !asks_rule {
-                    for (time, port, header) in lanes.packets(id.index()) {
-                        output.take(frame.refill((port, header)), time, cx);
-                    }
+                if !self.advance_calmly(id, frames, [interval, through], network, cx) {
+                    self.output(id, network).advance(frames, through, cx);
                 }
-                output.depart_through(through, cx);
-                output.release_spare();
-                let departure = output.port.departure().unwrap_or(Time::MAX);
+                let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
                 (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
             }
             self.derived.agenda(&self.ports).words_mut()[nth] = listed;
@@ -173,17 +148,133 @@ impl Switch {
         self.due = due;
     }
 
-    /// Gives an output its frames, of which the routing rule may begin a new leg for some.
-    #[inline(never)]
-    fn take_routed(&mut self, output: PortId, lanes: &mut Lanes, network: &Network, cx: &mut Context) {
-        for (time, port, header) in lanes.packets(output.index()) {
-            let frame = &mut Frame::new_zeroed();
-            if self.live_plain_output(frame.refill((port, header)), network).is_none() {
-                cx.set_time(time);
-                self.ask_rule(frame, network, cx);
-            }
-            self.output(output, network).take(frame, time, cx);
+    /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
+    #[inline(always)]
+    fn advance_calmly<'a>(
+        &mut self,
+        id: PortId,
+        frames: &mut [Packets<'a>; 2],
+        [interval, through]: [Time; 2],
+        network: &'a Network,
+        cx: &mut Context,
+    ) -> bool {
+        let (design, port, [data, control]) =
+            (&network.ethernet().switch, &mut self.ports[id.index()], &*frames);
+        let (limits, usual) = (design.limits(port.link), port.usual(network));
+        let class = if design.classes == 1 {
+            Some(0)
+        } else {
+            sole_class(port, data).filter(|_| design.class_weights.is_none())
+        };
+        let longest = usual.full.length.max(usual.ack.length);
+        let booked_until = port
+            .free_at
+            .max(through)
+            .saturating_add(Time(longest.0.saturating_mul(control.len() as u64 + 1)));
+        let is_calm = !port.fragile
+            && u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
+                <= limits.calm.into()
+            && self.control.is_empty_at(id)
+            && booked_until <= network.recording.window.edge(port.edges_passed)
+            && through.saturating_sub(interval) <= network.recording.sample_every;
+        let Some(class) = class.filter(|_| is_calm) else { return false };
+        let known = if through <= interval {
+            self.records.longest_through(interval, network).min(port.peak_queue)
+        } else {
+            0
+        };
+        let tally = Tally { interval, known, peaks: [0; 2], marked: 0 };
+        let terms = &mut Terms { class, through, limits, usual, network, tally };
+        let (way @ (peer, peer_port, parent), (queues, totals)) =
+            (port.way(network), self.queues.of_output(id));
+        let (queue, latest) = (
+            &mut queues[usize::from(class)],
+            booked_until.saturating_add(usual.full.flight.max(usual.ack.flight)),
+        );
+        let is_through = if parent.is_none()
+            && let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest)
+        {
+            calm::run(
+                (port, queue, totals),
+                frames,
+                terms,
+                #[inline(always)]
+                move |header: &Header, is_marked, start: Time, flight: Time| {
+                    outlet.send(Time(start.0 + flight.0), header, Frame::through_switch(header, is_marked));
+                },
+            )
+        } else {
+            calm::run(
+                (port, queue, totals),
+                frames,
+                terms,
+                #[inline(always)]
+                |header: &Header, is_marked, start, flight| {
+                    cx.set_time(start);
+                    foresight::send(way, header, is_marked, flight, network, cx);
+                },
+            )
+        };
+        queue.release_spare();
+        if terms.tally.peaks != [0; 2] || terms.tally.marked > 0 {
+            self.record(id, terms, cx);
         }
+        is_through
+    }
+
+    #[inline(never)]
+    fn record(&mut self, output: PortId, Terms { tally, through, network, .. }: &Terms, cx: &mut Context) {
+        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(*through), *through]) {
+            if peak > 0 {
+                let port = &mut self.ports[output.index()];
+                port.peak_queue = port.peak_queue.max(peak);
+                cx.set_time(time);
+                self.records.report_queue(peak, network, cx);
+            }
+        }
+        if tally.marked > 0 {
+            self.records.counters_mut(output).marked += u64::from(tally.marked);
+        }
+    }
+
+    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
+    #[inline(never)]
+    fn take_routed(
+        &mut self,
+        output: PortId,
+        frames: &mut [Packets; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let is_plain = |switch: &Self, (_, port, header): Packet| {
+            switch.live_plain_output(&Frame::read(port, header), network).is_some()
+        };
+        let mut routed =
+            frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
+        while routed > 0
+            && let Some(packet @ (time, port, header)) = take_first(frames)
+        {
+            let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
+            routed -= usize::from(rerouted.is_some());
+            self.output(output, network).take(
+                &rerouted.map_or(Frame::read(port, header), |(_, frame)| frame),
+                time,
+                cx,
+            );
+        }
+    }
+
+    /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
+    #[inline(always)]
+    fn prefetch_next(&self, outputs: u64, port_at: impl Fn(u64) -> PortId) -> u64 {
+        if outputs != 0
+            && let port = &self.ports[port_at(outputs).index()]
+            && let Some(class) = port.next_class()
+        {
+            self.queues.get(port_at(outputs), class).prefetch();
+            self.records.prefetch(port_at(outputs));
+        }
+        outputs & outputs.wrapping_sub(1)
     }
 
     /// Prefetches all its ports, if its `frames` will use most of them.
@@ -200,16 +291,24 @@ impl Switch {
     pub fn fetch_late(&self, frames: &Packets, network: &Network) {
         if 2 * frames.len() < self.ports.len() {
             for (_, port, header) in frames.iter() {
-                self.prefetch_output_of(Frame::new_zeroed().refill((port, header)), network);
+                self.prefetch_output_of(&Frame::read(port, header), network);
             }
         }
     }
+}
 
-    #[inline(always)]
-    fn prefetch_queue(&self, output: PortId) {
-        if self.ports[output.index()].waiting > 0 {
-            self.queues.get(output, 0).prefetch(FETCHED);
-            self.records.prefetch(output);
-        }
-    }
+/// The lane and the track of the frame that has this `header`, unless it needs care.
+#[inline(always)]
+fn lane(output: PortId, header: &Header) -> Option<(u16, bool)> {
+    let frame = &Frame::read(0, header);
+    (!needs_care(frame)).then_some((output.0, frame.kind() != Kind::Data))
+}
+
+/// The class of all that waits at a port and of the `data` that comes to it, if that is one.
+#[inline(never)]
+fn sole_class(port: &Port, data: &Packets) -> Option<u8> {
+    let classes = data
+        .iter()
+        .fold(port.backlogged, |classes, (_, _, header)| classes | 1 << Frame::read(0, header).class());
+    (classes.count_ones() <= 1).then(|| classes.checked_ilog2().unwrap_or(0) as u8)
 }

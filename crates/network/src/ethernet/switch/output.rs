@@ -2,7 +2,8 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::{Random, Time};
+use warpsim_model::{Packet, Packets, Random, Time};
+use zerocopy::FromZeros;
 
 use super::Switch;
 use super::control::ControlQueues;
@@ -52,7 +53,18 @@ impl Switch {
 }
 
 impl Output<'_> {
-    /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
+    /// Takes some data and control packets, each in order, and sends what begins to leave up to the time `through`.
+    #[inline(never)]
+    pub fn advance(mut self, frames: &mut [Packets; 2], through: Time, cx: &mut Context) {
+        let frame = &mut Frame::new_zeroed();
+        while let Some((time, port, header)) = take_first(frames) {
+            self.take(frame.refill((port, header)), time, cx);
+        }
+        self.depart_through(through, cx);
+        self.queues.iter_mut().for_each(Queue::release_spare);
+    }
+
+    /// Takes any frame that comes    /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
     #[inline(always)]
     pub fn take(&mut self, frame: &Frame, time: Time, cx: &mut Context) {
         self.depart_through(time, cx);
@@ -171,7 +183,11 @@ impl Output<'_> {
     pub fn send_next(&mut self, cx: &mut Context) -> Option<Departure> {
         let (mut class, start) = (self.port.next_class()?, cx.now());
         if let Some(weights) = &self.network.ethernet().switch.class_weights {
-            class = weights.choose(self.queues, self.port.backlogged & !self.port.paused, self.network);
+            class = weights.choose(
+                self.queues,
+                self.port.backlogged & !self.port.paused,
+                self.network.transport.header,
+            );
         }
         let (network, port) = (self.network, &mut *self.port);
         let queue = &mut self.queues[usize::from(class)];
@@ -207,12 +223,6 @@ impl Output<'_> {
         }
     }
 
-    /// Gives back memory that its queues no longer need.
-    #[inline(always)]
-    pub fn release_spare(&mut self) {
-        self.queues.iter_mut().for_each(Queue::release_spare);
-    }
-
     #[inline(always)]
     fn bytes_of(&self, data: &Frame) -> u32 {
         self.usual.data_bytes::<false>(data, self.network.transport.header)
@@ -234,5 +244,16 @@ impl Output<'_> {
             usual: self.usual,
             network: self.network,
         }
+    }
+}
+
+/// The earlier of the first of each.
+#[inline(always)]
+pub fn take_first<'a>([one, other]: &mut [Packets<'a>; 2]) -> Option<Packet<'a>> {
+    let times = [&*one, &*other].map(|packets| packets.peek_time().unwrap_or(Time::MAX));
+    if times[0] < times[1] || times[0] == times[1] && one.precedes(0, other, 0) {
+        one.next()
+    } else {
+        other.next()
     }
 }
