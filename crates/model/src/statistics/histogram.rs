@@ -7,6 +7,12 @@ use super::{Sealed, Statistics};
 /// Each power of two is split into 2⁷ bins, so a bin's middle is within 0.4% of all its values.
 const PRECISION: u32 = 7;
 
+/// How many of a value's bits its bin ignores.
+#[inline(always)]
+fn shift_of(value: u64) -> u32 {
+    (value | 1 << PRECISION).ilog2() - PRECISION
+}
+
 /// The values of some quantity, such as a latency. Its total is their [`Histogram`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Distribution(Histogram);
@@ -16,6 +22,19 @@ impl Distribution {
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
         self.0.record(value);
+    }
+
+    /// Whether two values have the same bin.
+    #[inline(always)]
+    pub fn are_alike(one: u64, other: u64) -> bool {
+        let shift = shift_of(one);
+        one >> shift == other >> shift
+    }
+
+    /// Counts so many values with this `sum`, of which the least and the greatest [are alike](Self::are_alike).
+    #[inline(always)]
+    pub fn record_alike(&mut self, extremes: [u64; 2], count: u64, sum: u128) {
+        self.0.record_alike(extremes, count, sum);
     }
 }
 
@@ -47,24 +66,29 @@ impl Histogram {
     /// Counts one value.
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
-        let shift = (value | 1 << PRECISION).ilog2() - PRECISION;
-        let bin = ((shift as usize) << PRECISION) + (value >> shift) as usize;
-        match self.bins.get_mut(bin) {
-            Some(count) if (self.min..=self.max).contains(&value) => *count += 1,
-            _ => self.record_extreme(value, bin),
-        }
-        self.count += 1;
-        self.sum += u128::from(value);
+        self.record_alike([value; 2], 1, value.into());
     }
 
-    /// Puts the first value into its bin, or one that is the least or the greatest so far.
+    #[inline(always)]
+    fn record_alike(&mut self, [least, most]: [u64; 2], count: u64, sum: u128) {
+        let shift = shift_of(least);
+        let bin = ((shift as usize) << PRECISION) + (least >> shift) as usize;
+        match self.bins.get_mut(bin) {
+            Some(bin) if self.min <= least && most <= self.max => *bin += count,
+            _ => self.record_extremes([least, most], count, bin),
+        }
+        self.count += count;
+        self.sum += sum;
+    }
+
+    /// Puts the first values into their bin, or some with the least or the greatest so far.
     #[cold]
     #[inline(never)]
-    fn record_extreme(&mut self, value: u64, bin: usize) {
+    fn record_extremes(&mut self, [least, most]: [u64; 2], count: u64, bin: usize) {
         self.bins.resize(self.bins.len().max(bin + 1), 0);
-        self.bins[bin] += 1;
-        self.min = if self.count == 0 { value } else { self.min.min(value) };
-        self.max = self.max.max(value);
+        self.bins[bin] += count;
+        self.min = if self.count == 0 { least } else { self.min.min(least) };
+        self.max = self.max.max(most);
     }
 
     /// How many values were counted.

@@ -137,7 +137,9 @@ impl Nscc {
     }
 
     fn resize(&self, window: &mut Window, size: f64) {
-        window.size = size.min(window.largest).max(self.packet);
+        // These compile to one instruction each, since they need not look for what is not a number.
+        let size = if size < window.largest { size } else { window.largest };
+        window.size = if size > self.packet { size } else { self.packet };
     }
 
     fn note_round_trip(&self, window: &mut Window, round_trip: Time) {
@@ -152,6 +154,7 @@ impl Nscc {
     }
 
     /// Shows quick adapt an answer for so many `bytes`. Returns whether it absorbs that answer, which then changes nothing else.
+    #[inline(always)]
     fn quick_adapt(&self, window: &mut Window, bytes: u32, is_marked: bool, delay: f64, flow: &Flow) -> bool {
         window.stale = window.stale.saturating_sub(bytes);
         let mut is_absorbed = is_marked && window.stale > 0;
@@ -172,6 +175,7 @@ impl Nscc {
         is_absorbed
     }
 
+    #[inline(always)]
     fn grow_below_target(&self, window: &mut Window, bytes: u32, delay: f64) {
         if delay < self.idle_delay {
             window.undelayed = window.undelayed.saturating_add(bytes);
@@ -197,6 +201,7 @@ impl Nscc {
     }
 
     /// Adds the pending growth to the window, if it is time to.
+    #[inline(always)]
     fn settle(&self, window: &mut Window, now: Time) {
         let since = now - window.last_steady_increase;
         if u64::from(window.unsettled) > self.adjust_after || since > self.period {
@@ -251,7 +256,7 @@ impl Control for Nscc {
         let mut delay = window.average_delay;
         if let Some(round_trip) = ack.round_trip {
             self.note_round_trip(window, round_trip);
-            delay = (round_trip - window.base).0 as f64;
+            delay = (round_trip - window.base).0 as i64 as f64;
             // A long delay with no mark comes from a queue that has drained since.
             let is_past = !ack.is_marked && delay > self.target;
             self.average_in(window, if is_past { window.base.0 as f64 / 4.0 } else { delay });
@@ -263,7 +268,7 @@ impl Control for Nscc {
             return;
         }
         match (ack.is_marked, delay >= self.target) {
-            (false, true) => window.pending += self.fair_increase * ack.bytes as f64,
+            (false, true) => window.pending += self.fair_increase * f64::from(bytes),
             (false, false) => self.grow_below_target(window, bytes, delay),
             (true, true) => self.cut(window, flow.now),
             (true, false) => {}

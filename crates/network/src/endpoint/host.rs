@@ -167,6 +167,13 @@ impl HostState {
         self.on_message((source, manifest), nic, network, cx)
     }
 
+    /// Prefetches its chassis, and the list of its parts in entries.
+    #[inline]
+    pub fn prefetch(&self) {
+        warpsim_model::prefetch(&self.roles);
+        self.chassis.as_deref().inspect(|&chassis| warpsim_model::prefetch_one(chassis));
+    }
+
     /// Prefetches its part in an entry.
     #[inline(never)]
     pub fn prefetch_role(&self, entry: EntryId) {

@@ -7,7 +7,7 @@
 use warpsim_model::{Advance, Impossible, Packets, Time};
 
 use super::device::Device;
-use super::nic::counter::{Counter, Summing};
+use super::nic::counter::Summing;
 use super::{Context, Event};
 use crate::{EthernetModel, Network};
 
@@ -54,16 +54,19 @@ impl Advance<EthernetModel> for Advancer<'_> {
             Device::Switch(switch) => switch.fetch_early(frames),
             Device::Endpoint(endpoint) => {
                 endpoint.fetch_early(frames);
-                events.for_each(|event| endpoint.anticipate(event));
+                events.for_each(|event| endpoint.fetch_early_for(event));
             }
         }
     }
 
     #[inline(always)]
-    fn fetch_late<'e>(&self, device: &Device, frames: &Packets, _: impl Iterator<Item = &'e Event>) {
+    fn fetch_late<'e>(&self, device: &Device, frames: &Packets, events: impl Iterator<Item = &'e Event>) {
         match device {
             Device::Switch(switch) => switch.fetch_late(frames, self.network),
-            Device::Endpoint(endpoint) => endpoint.fetch_late(frames),
+            Device::Endpoint(endpoint) => {
+                endpoint.fetch_late(frames);
+                events.for_each(|event| endpoint.fetch_late_for(event));
+            }
         }
     }
 
@@ -117,7 +120,7 @@ impl Device {
         &mut self,
         frames: &mut Packets,
         through: Time,
-        counter: &mut impl Counter,
+        counter: &mut Summing,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {

@@ -110,16 +110,6 @@ impl Frame {
         }
     }
 
-    /// Makes a frame that has no extension into the one that has come to a `port`.
-    #[inline(always)]
-    pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
-        self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
-        // A copy reads the port and the extension as one word, and would wait for two writes to reach the cache.
-        let rest: u32 = zerocopy::transmute!([port, 0]);
-        self.as_mut_bytes()[size_of::<Header>()..].copy_from_slice(rest.as_bytes());
-        self
-    }
-
     /// The frame that has come to a `port`. Where only some fields are read, no others are copied.
     #[inline(always)]
     pub fn read(port: u16, header: &Header) -> Self {
@@ -258,6 +248,25 @@ impl Frame {
         self.source_and_kind & !CLASS_MASK == source.0
             && self.destination_and_flags == destination.0
             && self.payload() == full
+    }
+
+    /// A [routine](Self::is_routine) one, in a form from which the compiler can tell that.
+    #[inline(always)]
+    pub fn without_flags(&self) -> Self {
+        Self { source_and_kind: self.source().0, destination_and_flags: self.destination().0, ..*self }
+    }
+
+    /// Whether it is an acknowledgement that has taken a shortest path between these ends.
+    #[inline(always)]
+    pub fn is_ack_between(&self, [source, destination]: [EndpointId; 2]) -> bool {
+        self.source_and_kind == source.0 | (Kind::Ack as u32) << ID_BITS && self.destination() == destination
+    }
+
+    /// Such a one if it has no flag and tells of no gap, in a form from which the compiler can tell that.
+    #[inline(always)]
+    pub fn as_plain_ack(&self) -> Option<Self> {
+        let is_plain = self.destination_and_flags <= ID_MASK && self.map() == 0 && self.payload_or_offset == 1;
+        is_plain.then(|| Self { time_or_map: 0, payload_or_offset: 1, ..self.without_flags() })
     }
 
     /// Whether it goes from a connection's receiver back to its sender.

@@ -182,22 +182,21 @@ impl Port {
         (self.data_bytes, self.data_class) = (bytes as u16, class);
     }
 
-    /// Books a frame at a NIC's [plain](Self::is_plain) port. Its `transit` may be known. Nothing here needs the frame in memory, so
+    /// Books a frame at a NIC's [plain](Self::is_plain) port. Nothing here needs the frame in memory, so
     /// it is put together in its place.
     #[inline(always)]
     pub fn send_at_nic(
         &mut self,
         frame: Frame,
-        transit: Option<Transit>,
         network: &Network,
         cx: &mut Context,
     ) {
         let (start, usual, is_data) =
             (self.free_at.max(cx.now()), self.usual(network), frame.kind() == Kind::Data);
-        let transit = transit.unwrap_or_else(|| match is_data {
+        let transit = match is_data {
             true => self.transit(frame.payload() + network.transport.header, &usual.full, network),
             false => usual.ack,
-        });
+        };
         self.book(start, transit, network);
         if is_data {
             (self.data_bytes, self.data_class, self.control_run) = (transit.bytes as u16, frame.class(), 0);

@@ -142,6 +142,11 @@ pub enum Observation {
     DeliveredMany(Deliveries),
     /// That of one of those, if its message was created in the measuring window.
     Latency(Time),
+    /// Those of several, which are [alike](warpsim_model::Distribution::are_alike).
+    Latencies {
+        least: Time,
+        of: Deliveries,
+    },
     Dropped(Time),
     /// That is settled `now`, and happens at a later `time`.
     DropBooked {
@@ -173,6 +178,7 @@ pub enum Observation {
     Duplicate,
     /// It arrived ahead of an earlier one.
     Reordered,
+    ReorderedMany(u32),
     Probed(Sample),
     /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
     ChannelsNeeded(u16),
@@ -268,18 +274,27 @@ pub struct Deliveries {
     pub packets: u32,
     hops: u64,
     latency_sum: u64,
-    latency_max: u64,
+    pub latency_max: u64,
     last: Time,
 }
 
 impl Deliveries {
     #[inline(always)]
-    pub fn add(&mut self, Delivery { time, latency, hops, .. }: Delivery) {
+    pub fn add(&mut self, time: Time, latency: Time, hops: u16) {
         self.packets += 1;
         self.hops += u64::from(hops);
         self.latency_sum += latency.0;
         self.latency_max = self.latency_max.max(latency.0);
         self.last = self.last.max(time);
+    }
+
+    #[inline(always)]
+    pub fn merge(&mut self, other: Self) {
+        self.packets += other.packets;
+        self.hops += other.hops;
+        self.latency_sum += other.latency_sum;
+        self.latency_max = self.latency_max.max(other.latency_max);
+        self.last = self.last.max(other.last);
     }
 }
 

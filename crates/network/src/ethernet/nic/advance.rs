@@ -1,9 +1,8 @@
 //! Running a NIC through a stretch of time. Its own work at a time comes before the frames of that time.
 
 use warpsim_model::{Impossible, Packets, Time};
-use zerocopy::FromZeros;
 
-use super::counter::{Counter, OneByOne};
+use super::counter::{Counter, OneByOne, Summing};
 use super::endpoint::Endpoint;
 use super::link_layer::{Context, Ethernet, LinkLayer};
 use crate::Network;
@@ -47,47 +46,24 @@ impl Endpoint {
         &mut self,
         frames: &mut Packets,
         through: Time,
-        counter: &mut impl Counter,
+        counter: &mut Summing,
         network: &Network,
         cx: &mut Context<Ethernet>,
     ) -> Result<(), Impossible> {
-        let frame = &mut Frame::new_zeroed();
         self.prefetch_for_timers(through);
-        loop {
-            let unanswered =
-                if cx.is_interrupted() { None } else { self.receive_run(frames, counter, network, cx) };
-            let next = if unanswered.is_some() { cx.now() } else { frames.peek_time().unwrap_or(through) };
-            self.work_through(next, counter, network, cx)?;
-            cx.set_time(next);
-            if let Some((connection, ref frame, packet)) = unanswered {
-                self.acknowledge(connection, (frame, packet), network, cx);
-            } else if !cx.is_interrupted()
-                && let Some((_, port, header)) = frames.next()
-            {
-                self.on_frame(frame.refill((port, header)), counter, network, cx)?;
-            } else {
-                return Ok(());
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn work_through(
-        &mut self,
-        through: Time,
-        counter: &mut impl Counter,
-        network: &Network,
-        cx: &mut Context<Ethernet>,
-    ) -> Result<(), Impossible> {
-        loop {
-            let [start, alarm] = self.due();
-            if start.min(alarm) > through || cx.is_interrupted() {
-                return Ok(());
-            }
-            if start > alarm || !self.sender.send_run(through.min(alarm), counter, network, cx) {
-                cx.set_time(self.sender.wake_at.min(alarm));
+        while !cx.is_interrupted() {
+            self.advance_steadily(frames, through, counter, network, cx)?;
+            let due = self.sender.wake_at.min(self.sender.timers.alarm());
+            if due <= frames.peek_time().unwrap_or(through) {
+                cx.set_time(due);
                 self.work(counter, network, cx)?;
+            } else if let Some((time, port, header)) = frames.next() {
+                cx.set_time(time);
+                self.on_frame(&Frame::read(port, header), counter, network, cx)?;
+            } else {
+                break;
             }
         }
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::Time;
+use warpsim_model::{Distribution, Time};
 
 use crate::packet::Leg;
 use crate::report::{Deliveries, Delivery, Observation};
@@ -33,6 +33,41 @@ impl Counter for OneByOne {
     }
 }
 
+/// The full packets that one NIC has sent and taken in a [steady](super::steady) stretch.
+pub struct Stretch {
+    pub sent: u32,
+    pub delivered: Deliveries,
+    reordered: u32,
+    /// Their least latency, and all.
+    least: u32,
+    latencies: [u32; Self::PACKETS],
+}
+
+impl Default for Stretch {
+    #[inline(always)]
+    fn default() -> Self {
+        Self { sent: 0, delivered: Deliveries::default(), reordered: 0, least: u32::MAX, latencies: [0; _] }
+    }
+}
+
+impl Stretch {
+    /// It takes no more.
+    pub const PACKETS: usize = 16;
+
+    #[inline(always)]
+    pub fn has_room_for(&self, latency: Time) -> bool {
+        (self.delivered.packets as usize) < Self::PACKETS && latency < LONGEST_LATENCY
+    }
+
+    /// A packet has come `now`.
+    #[inline(always)]
+    pub fn add(&mut self, now: Time, latency: Time, hops: u16, is_early: bool) {
+        self.latencies[self.delivered.packets as usize % Self::PACKETS] = latency.0 as u32;
+        (self.least, self.reordered) = (self.least.min(latency.0 as u32), self.reordered + u32::from(is_early));
+        self.delivered.add(now, latency, hops);
+    }
+}
+
 /// Adds up the packets of one [plain period](crate::report::Recording::plain_period). It must be [flushed](Self::flush).
 #[derive(Default)]
 pub struct Summing {
@@ -54,9 +89,38 @@ impl Summing {
     }
 
     #[inline(never)]
-    fn move_on(&mut self, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+    fn move_to(&mut self, now: Time, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         self.flush(cx);
-        self.period = network.recording.plain_period(cx.now(), network.links.longest_packet_time);
+        self.period = network.recording.plain_period(now, network.links.longest_packet_time);
+    }
+
+    /// Goes to the period that holds a `time`, or that begins just after it.
+    #[inline(always)]
+    pub fn period_of(&mut self, time: Time, network: &Network, cx: &mut Context<impl AnyNetwork>) -> Range<Time> {
+        if time >= self.period.end || time.saturating_add(network.links.longest_packet_time) < self.period.start {
+            self.move_to(time, network, cx);
+        }
+        self.period.clone()
+    }
+
+    /// Counts a `stretch` within its period. The message that has come in that may be `measured`.
+    #[inline(always)]
+    pub fn count_stretch(&mut self, stretch: &Stretch, measured: bool, cx: &mut Context<impl AnyNetwork>) {
+        let Stretch { sent, delivered, reordered, least, ref latencies } = *stretch;
+        self.sent += sent;
+        self.delivered.merge(delivered);
+        if reordered > 0 {
+            cx.observe(Observation::ReorderedMany(reordered));
+        }
+        if measured && delivered.packets > 0 {
+            match Distribution::are_alike(least.into(), delivered.latency_max) {
+                true => cx.observe(Observation::Latencies { least: Time(least.into()), of: delivered }),
+                false => {
+                    let all = &latencies[..delivered.packets as usize];
+                    all.iter().for_each(|&latency| cx.observe(Observation::Latency(Time(latency.into()))));
+                }
+            }
+        }
     }
 
     #[cold]
@@ -64,7 +128,7 @@ impl Summing {
     fn count_unusual(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         OneByOne.count_delivered(delivery, network, cx);
         if cx.now() >= self.period.end {
-            self.move_on(network, cx);
+            self.move_to(cx.now(), network, cx);
         }
     }
 }
@@ -79,7 +143,7 @@ impl Counter for Summing {
         std::hint::cold_path();
         OneByOne.count_sent(network, cx);
         if cx.now() >= self.period.end {
-            self.move_on(network, cx);
+            self.move_to(cx.now(), network, cx);
         }
     }
 
@@ -90,7 +154,7 @@ impl Counter for Summing {
         if !(is_usual && self.period.contains(&time)) {
             return self.count_unusual(delivery, network, cx);
         }
-        self.delivered.add(delivery);
+        self.delivered.add(time, latency, delivery.hops);
         if measured {
             cx.observe(Observation::Latency(latency));
         }

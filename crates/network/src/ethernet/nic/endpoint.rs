@@ -16,7 +16,6 @@ use super::timers::Timer;
 use crate::Network;
 use crate::endpoint::{HostState, out_of_band};
 use crate::ethernet::frame::{Flag, Frame, Kind, Signal};
-use crate::ethernet::port::Port;
 use crate::event::{Announcement, Event};
 use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
@@ -234,11 +233,16 @@ impl<L: LinkLayer> Endpoint<L> {
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
-                counter.count_delivered(
-                    delivery(frame, connection.is_measured, now, &self.sender.ports),
-                    network,
-                    cx,
-                );
+                let delivery = Delivery {
+                    time: now,
+                    latency: now - frame.sent(),
+                    payload: frame.payload(),
+                    hops: frame.hops(),
+                    link: self.sender.ports[frame.input.index()].link,
+                    leg: frame.leg(),
+                    measured: connection.is_measured && network.recording.window.from() <= now,
+                };
+                counter.count_delivered(delivery, network, cx);
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
@@ -255,20 +259,6 @@ impl<L: LinkLayer> Endpoint<L> {
             send_answer((frame, packet), kind, connection, &mut self.sender, network, cx);
         }
         Ok(())
-    }
-
-    /// Acknowledges a `packet` that a connection has taken.
-    #[inline(always)]
-    pub(super) fn acknowledge(
-        &mut self,
-        handle: Handle,
-        packet: (&Frame, u32),
-        network: &Network,
-        cx: &mut Context<L>,
-    ) {
-        if let Some(connection) = self.receiver.connections.get(handle) {
-            send_answer(packet, Kind::Ack, connection, &mut self.sender, network, cx);
-        }
     }
 
     /// Answers a `packet` that completes its part or that may ask for grants, and hands over its message if that is whole.
@@ -374,13 +364,6 @@ impl<L: LinkLayer> Endpoint<L> {
     pub fn open_messages(&self) -> impl Iterator<Item = Message> {
         self.receiver.open_messages(self.sender.id)
     }
-}
-
-/// That of a data packet which has come `now`, to one of these `ports`.
-#[inline(always)]
-pub(super) fn delivery(frame: &Frame, measured: bool, now: Time, ports: &[Port]) -> Delivery {
-    let (payload, hops, link) = (frame.payload(), frame.hops(), ports[frame.input.index()].link);
-    Delivery { time: now, latency: now - frame.sent(), payload, hops, link, leg: frame.leg(), measured }
 }
 
 #[inline(always)]

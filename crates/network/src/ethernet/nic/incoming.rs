@@ -230,9 +230,9 @@ impl Incoming {
 
     /// Whether it can take [routine](Self::receive_routine) packets.
     #[inline(always)]
-    pub fn takes_runs(&self, design: &NicDesign) -> bool {
-        // Only selective acknowledgements are held. After a part's last packet a gap is noted, so no other completes that.
-        self.has_timer && !self.has_noted_gap && design.needs.grants.is_none()
+    pub fn is_in_mid_message(&self) -> bool {
+        // After a part's last packet a gap is noted, so no other completes that.
+        self.has_timer && !self.has_noted_gap
     }
 
     /// As [`Self::receive`], for a [routine](Frame::is_routine) packet of so many `bytes`, if that is new and of the recent part.

@@ -43,7 +43,7 @@ impl LinkLayer for Ethernet {
     #[inline(always)]
     fn send_data(&mut self, (_, port): Uplink, frame: &Frame, network: &Network, cx: &mut Context<Self>) {
         match port.is_plain() {
-            true => port.send_at_nic(*frame, None, network, cx),
+            true => port.send_at_nic(*frame, network, cx),
             false => send_with_care(port, *frame, network, cx),
         }
     }

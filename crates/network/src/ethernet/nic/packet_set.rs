@@ -65,6 +65,11 @@ impl PacketSet {
         (start..end).step_by(WORD as usize).all(|at| self.map(at).trailing_ones() >= WORD.min(end - at))
     }
 
+    /// The packets from `start` on that have overtaken a missing one.
+    pub fn early_from(&self, start: u32) -> impl Iterator<Item = u32> {
+        (start.max(self.cumulative)..self.end).filter(|&packet| self.contains(packet))
+    }
+
     /// A bit for each of the 64 packets from `start` on that has arrived, but for those before the first gap.
     #[inline(always)]
     pub fn map(&self, start: u32) -> u64 {
@@ -120,6 +125,14 @@ impl PacketSet {
     /// Adds all the packets before one.
     #[inline(always)]
     pub fn insert_before(&mut self, packet: u32) {
+        match self.has_gaps() {
+            true => self.close_gaps_before(packet),
+            false => self.cumulative = self.cumulative.max(packet),
+        }
+    }
+
+    #[inline]
+    fn close_gaps_before(&mut self, packet: u32) {
         let mut step = packet.saturating_sub(self.cumulative);
         while step > 0 {
             let far = self.far.as_ref().filter(|_| self.reaches_far());

@@ -8,7 +8,6 @@ use super::timers::Timer;
 use crate::ethernet::Event;
 use crate::ethernet::frame::{Frame, Signal};
 use crate::event::Announcement;
-use crate::fabric::AnyPacket;
 
 /// A timer's connection is fetched so many timers ahead.
 pub(super) const TIMERS_AHEAD: usize = 2;
@@ -72,12 +71,27 @@ impl Endpoint {
     #[inline]
     pub fn anticipate(&self, event: &Event) {
         self.prefetch_connections();
+        match event {
+            Event::Arrival(frame) => self.prefetch_entry(frame),
+            Event::Wake(_) => self.sender.prefetch_next(),
+            _ => self.fetch_early_for(event),
+        }
+    }
+
+    /// The same two steps for an `event` that is no frame.
+    #[inline(always)]
+    pub fn fetch_early_for(&self, event: &Event) {
         match *event {
-            Event::Arrival(ref frame) => self.prefetch_entry(frame),
-            Event::Manifest(Announcement { source, .. }) | Event::Signal(Signal::Sequel { source, .. }) => {
-                self.receiver.connections.prefetch_entry(source)
-            }
-            _ => self.sender.prefetch_next(),
+            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_entry(source),
+            Event::Signal(Signal::Sequel { .. }) => {}
+            _ => self.host.prefetch(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn fetch_late_for(&self, event: &Event) {
+        if let Event::Manifest(Announcement { source, .. }) = *event {
+            self.receiver.connections.prefetch_peer(source);
         }
     }
 }
@@ -108,5 +122,5 @@ impl<L: LinkLayer> Endpoint<L> {
 
 #[inline(always)]
 fn read(frames: &Packets) -> impl Iterator<Item = Frame> {
-    frames.iter().filter_map(|(_, port, header)| Frame::from_header(port, header))
+    frames.iter().map(|(_, port, header)| Frame::read(port, header))
 }

@@ -63,7 +63,7 @@ impl Receiver {
                 Tracked { manifest, missing, open, delivered, has_failed: false, is_acknowledged: true };
             self.tracked.insert((source, manifest.first), all);
         }
-        let is_measured = network.recording.window.contains(manifest.created);
+        let is_measured = network.recording.window.admits(manifest.created);
         let notes = Expected { manifest, is_measured, is_tracked, has_come: false };
         for part in parts {
             let span = Span { first: part.first, start: 0, packets: part.packets };

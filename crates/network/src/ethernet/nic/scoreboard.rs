@@ -188,6 +188,13 @@ impl Scoreboard {
         Ok(Feedback { bytes, round_trip })
     }
 
+    /// The size of all the packets before one, and of the later ones that are known to have arrived.
+    pub fn bytes_with_all_before(&self, end: u32, queue: &SendQueue) -> u64 {
+        let end = end.max(self.arrived.cumulative);
+        let size = |packet| u64::from(queue.short_bytes(packet).unwrap_or(queue.full_bytes()));
+        queue.bytes_before(end) + self.arrived.early_from(end).map(size).sum::<u64>()
+    }
+
     /// Packets that have arrived after all need not be sent again. They are the first, or in the map from `map_start` on.
     #[cold]
     fn withdraw_losses(&mut self, map_start: u32, progress: &mut Progress, queue: &mut SendQueue) {

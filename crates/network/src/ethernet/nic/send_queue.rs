@@ -59,6 +59,12 @@ impl SendQueue {
         self.parts.oldest.span.end() <= end
     }
 
+    /// Whether a `packet` is of its first part, and that is the one that was last looked up.
+    #[inline(always)]
+    pub fn is_in_oldest_part(&self, packet: u32) -> bool {
+        self.recent.first == self.parts.oldest.span.first && self.recent.has_number(packet)
+    }
+
     /// Returns the sequence numbers of the first part, and whether it has others. Only then is that one taken out.
     #[inline]
     pub fn pop(&mut self) -> (Range<u32>, bool) {

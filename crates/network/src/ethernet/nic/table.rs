@@ -154,8 +154,8 @@ impl<C: Listed> Table<C> {
 
     /// The one that was found last, if it is its peer's only one.
     #[inline(always)]
-    pub fn recent(&mut self) -> Option<(Handle, &mut C)> {
-        self.at(self.recent.slot)
+    pub fn recent(&mut self) -> Option<&mut C> {
+        self.at(self.recent.slot).map(|(_, connection)| connection)
     }
 
     #[inline(never)]

@@ -435,11 +435,38 @@ impl Connection {
         self.granted.wrapping_add(demand as u32)
     }
 
+    /// Takes the `answer` to a `packet`. Its kind is given apart, so that the code for each common one is compiled by itself.
+    #[inline(always)]
+    pub fn on_answer(&mut self, (answer, kind): (&Frame, Kind), packet: u32, nic: NicContext, network: &Network) -> Result<(), Impossible> {
+        self.follow_path(nic, network);
+        self.follow_answer(answer, nic, network);
+        match kind {
+            Kind::Ack if answer.is_for_whole_part() => self.on_ack_of_part(*answer, packet, nic)?,
+            Kind::Ack => self.on_ack(answer, packet, nic)?,
+            Kind::Nack => self.on_nack(answer, packet, nic),
+            _ => self.on_grant(answer, nic),
+        }
+        Ok(())
+    }
+
+    /// Whether it has a window and a timer, and has yet to send the last packet of its oldest part. No [routine](Self::is_next_routine)
+    /// packet changes that, and an acknowledgement then calls for no action.
+    #[inline(always)]
+    pub fn is_in_mid_message(&self) -> bool {
+        self.window.is_some() && self.has_timer && self.queue.is_in_oldest_part(self.progress.unsent)
+    }
+
     /// Takes the acknowledgement of a `packet` that is [for its whole part](Frame::is_for_whole_part).
     #[cold]
-    pub fn on_ack_of_part(&mut self, mut ack: Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+    #[inline(never)]
+    fn on_ack_of_part(&mut self, mut ack: Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
         let end = self.queue.end_of_part(packet);
-        ack.set_acknowledged(packet, end, self.queue.bytes_before(end) as u32);
+        // Any acknowledgement counts the bytes of all that it leaves acknowledged, or those would stay in flight for ever.
+        let bytes = match &self.recovery {
+            Recovery::Selective(board) => board.bytes_with_all_before(end, &self.queue),
+            Recovery::GoBackN(_) => self.queue.bytes_before(end),
+        };
+        ack.set_acknowledged(packet, end, bytes as u32);
         self.on_ack(&ack, packet, nic)
     }
 
@@ -451,7 +478,7 @@ impl Connection {
 
     /// Takes the acknowledgement of a `packet`.
     #[inline(always)]
-    pub fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+    fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
         let now = self.note_answer(ack, nic);
         // It is so old that its count of bytes may have wrapped round, and later ones cover it.
         if self.progress.unacknowledged.saturating_sub(packet) > nic.design.span {
@@ -472,22 +499,24 @@ impl Connection {
             self.on_gap(packet, nic);
         }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
-        let round_trip =
-            self.on_present_path(feedback, now).map(|time| time + self.head_start_of(packet, nic));
+        let mut round_trip = self.on_present_path(feedback, now);
+        if let Some(time) = &mut round_trip {
+            *time += self.head_start_of(packet, nic);
+        }
         let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
         let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if window != self.window {
             (self.window, self.routine_until) = (window, 0);
         }
         if self.telemetry.is_some() {
-            self.read_telemetry(ack, packet, nic);
+            self.read_telemetry(*ack, packet, nic);
         }
         Ok(())
     }
 
     /// Gives the control what the acknowledgement of a `packet` has brought.
     #[cold]
-    fn read_telemetry(&mut self, ack: &Frame, packet: u32, nic: NicContext) {
+    fn read_telemetry(&mut self, ack: Frame, packet: u32, nic: NicContext) {
         let path = self.telemetry.as_mut().and_then(|held| held.take(packet, self.progress.unacknowledged));
         if let Some(path) = path.filter(|_| !ack.has(Flag::Retransmitted) && !ack.has(Flag::Probe)) {
             let view = self.view(nic);
@@ -514,7 +543,7 @@ impl Connection {
     }
 
     /// Takes the negative acknowledgement of a `packet`.
-    pub fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
+    fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
         let now = self.note_answer(nack, nic);
         // Trimmed headers come back quickly, but a larger window would only make more of them.
         self.filled_window_at = Time::MAX;
@@ -537,7 +566,7 @@ impl Connection {
         self.echo(nack, nack.has(Flag::Marked) || !nack.has(Flag::TrimmedAtLastHop), None, nic);
     }
 
-    pub fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
+    fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
         self.note_answer(grant, nic);
         let (bytes, view) =
             (serial_difference(grant.running_total(), self.granted).max(0) as u32, self.view(nic));
