@@ -222,10 +222,11 @@ impl Key {
     }
 
     /// The key of a wake-up that the event at this key asks for. An LP keeps no count of those, since that would depend on
-    /// how it was run.
+    /// how it was run. Its rank is so low that it nearly always comes first in its instant, whatever the LPs' ids.
     #[inline(always)]
     pub(crate) fn wake_up(self, time: Time, lp: LpId) -> Key {
-        Key::routine(time, lp, WAKE_UP | u64::from(shuffle(self.time ^ self.order.rotate_left(32))))
+        let hash = shuffle(self.time ^ self.order.rotate_left(32)) >> (SENDER_BITS - u8::BITS);
+        Key { time: time.0, order: u64::from(hash) << COUNT_BITS | WAKE_UP | u64::from(lp.0) }
     }
 
     /// Whether it is that of a [wake-up](crate::Context::wake_at).
@@ -291,6 +292,9 @@ impl Key {
     /// The LP that the key is made from: the event's receiver if it is [on a link](Self::is_on_link), and else its sender.
     #[inline(always)]
     pub fn owner(self, model: &impl Model) -> LpId {
+        if self.is_wake_up() {
+            return LpId(self.order as u32 % LpId::LIMIT);
+        }
         let order = if self.depth() == 0 { None } else { model.tie_order() };
         order.map_or(self.maker(), |order| LpId(order.lp_at(self.maker().0)))
     }

@@ -235,7 +235,12 @@ impl<L: LinkLayer> Endpoint<L> {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
                 counter.count_delivered(
-                    delivery(frame, connection.is_measured, now, &self.sender.ports),
+                    delivery(
+                        frame,
+                        connection.is_measured && network.recording.window.from() <= now,
+                        now,
+                        &self.sender.ports,
+                    ),
                     network,
                     cx,
                 );

@@ -80,7 +80,12 @@ impl Endpoint {
             }
             self.host.bytes_received += u64::from(mtu);
             counter.count_delivered(
-                delivery(&frame, connection.is_measured, now, &self.sender.ports),
+                delivery(
+                    &frame,
+                    connection.is_measured && network.recording.window.from() <= now,
+                    now,
+                    &self.sender.ports,
+                ),
                 network,
                 cx,
             );
