@@ -178,23 +178,12 @@ impl<'m, M: Model> Sequential<'m, M> {
                 return Ok(if now >= until { Pause::Reached } else { Pause::BudgetSpent(now) });
             }
             budget -= 1;
-            let Self { model, lps, lookaheads, effects, ledger, queue, .. } = self;
-            fetch_ahead(*model, |places| queue.ahead(places), lps, 0);
-            let (lp, call) = (
-                &mut lps[envelope.to.index()],
-                &mut Call { model: *model, effects, output: &mut ledger.output },
-            );
-            handle(lp, &envelope, call)
-                .and_then(|()| lookaheads.check(*model, &envelope, &effects.sends))
-                .map_err(|reason| Diagnostic::of_event(*model, &envelope, &lp.state, &reason))?;
-            self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
-            self.ledger.totals.count(&envelope);
-            self.apply_effects();
-            if self.real_events_pending == 0 {
-                // It may have been a wake-up.
-                self.ledger.totals.end = now;
-            }
+            fetch_ahead(self.model, |places| self.queue.ahead(places), &self.lps, 0);
+            self.happen(&envelope, &mut handle)?;
+            self.apply_effects(enqueue);
         }
+        // The last may have been a wake-up.
+        self.ledger.totals.end = self.ledger.totals.end.max(self.last_real_event);
         Ok(Pause::Ended)
     }
 

@@ -265,7 +265,8 @@ impl Frame {
     /// Such a one if it has no flag and tells of no gap, in a form from which the compiler can tell that.
     #[inline(always)]
     pub fn as_plain_ack(&self) -> Option<Self> {
-        let is_plain = self.destination_and_flags <= ID_MASK && self.map() == 0 && self.payload_or_offset == 1;
+        let is_plain =
+            self.destination_and_flags <= ID_MASK && self.map() == 0 && self.payload_or_offset == 1;
         is_plain.then(|| Self { time_or_map: 0, payload_or_offset: 1, ..self.without_flags() })
     }
 

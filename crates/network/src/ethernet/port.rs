@@ -185,12 +185,7 @@ impl Port {
     /// Books a frame at a NIC's [plain](Self::is_plain) port. Nothing here needs the frame in memory, so
     /// it is put together in its place.
     #[inline(always)]
-    pub fn send_at_nic(
-        &mut self,
-        frame: Frame,
-        network: &Network,
-        cx: &mut Context,
-    ) {
+    pub fn send_at_nic(&mut self, frame: Frame, network: &Network, cx: &mut Context) {
         let (start, usual, is_data) =
             (self.free_at.max(cx.now()), self.usual(network), frame.kind() == Kind::Data);
         let transit = match is_data {

@@ -210,9 +210,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
-        Observation::Latencies { least, of } => {
-            totals.packet_latency.record_alike([least.0, of.latency_max], of.packets.into(), of.latency_sum.into())
-        }
+        Observation::Latencies { least, of } => totals.packet_latency.record_alike(
+            [least.0, of.latency_max],
+            of.packets.into(),
+            of.latency_sum.into(),
+        ),
         Observation::ReorderedMany(packets) => totals.reordered += packets.into(),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Stranded(time) => totals.last_sending.record(time),

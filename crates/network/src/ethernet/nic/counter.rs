@@ -63,7 +63,8 @@ impl Stretch {
     #[inline(always)]
     pub fn add(&mut self, now: Time, latency: Time, hops: u16, is_early: bool) {
         self.latencies[self.delivered.packets as usize % Self::PACKETS] = latency.0 as u32;
-        (self.least, self.reordered) = (self.least.min(latency.0 as u32), self.reordered + u32::from(is_early));
+        (self.least, self.reordered) =
+            (self.least.min(latency.0 as u32), self.reordered + u32::from(is_early));
         self.delivered.add(now, latency, hops);
     }
 }
@@ -96,8 +97,15 @@ impl Summing {
 
     /// Goes to the period that holds a `time`, or that begins just after it.
     #[inline(always)]
-    pub fn period_of(&mut self, time: Time, network: &Network, cx: &mut Context<impl AnyNetwork>) -> Range<Time> {
-        if time >= self.period.end || time.saturating_add(network.links.longest_packet_time) < self.period.start {
+    pub fn period_of(
+        &mut self,
+        time: Time,
+        network: &Network,
+        cx: &mut Context<impl AnyNetwork>,
+    ) -> Range<Time> {
+        if time >= self.period.end
+            || time.saturating_add(network.links.longest_packet_time) < self.period.start
+        {
             self.move_to(time, network, cx);
         }
         self.period.clone()

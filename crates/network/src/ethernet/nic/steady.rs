@@ -31,13 +31,19 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         let (Self { sender, receiver, host, .. }, design) = (self, network.nic());
         let (flows, me) = (sender.ready.flows, sender.id);
-        let ([port], true) = (&mut sender.ports[..], design.has_steady_stretches && flows <= 1) else { return Ok(()) };
+        let ([port], true) = (&mut sender.ports[..], design.has_steady_stretches && flows <= 1) else {
+            return Ok(());
+        };
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
         let outgoing = outgoing.filter(|connection| connection.is_in_mid_message());
         let incoming = receiver.connections.recent().filter(|connection| connection.is_in_mid_message());
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
         let start = sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX));
-        if outgoing.is_none() && (!is_idle || incoming.is_none()) || start > through || port.paused != 0 || port.fragile {
+        if outgoing.is_none() && (!is_idle || incoming.is_none())
+            || start > through
+            || port.paused != 0
+            || port.fragile
+        {
             return Ok(());
         }
         let (period, usual) = (counter.period_of(start, network, cx), port.usual(network));
@@ -48,13 +54,17 @@ impl Endpoint {
             return Ok(());
         }
         let [least, most] = [Time::min, Time::max].map(|pick| pick(usual.full.flight, usual.ack.flight));
-        let Some(outlet) = cx.outlet(port.peer, port.peer_port.0, least, busy_until.saturating_add(most)) else {
+        let Some(outlet) = cx.outlet(port.peer, port.peer_port.0, least, busy_until.saturating_add(most))
+        else {
             return Ok(());
         };
-        let is_measured = incoming.as_ref().is_some_and(|it| it.is_measured && network.recording.window.from() <= start);
-        let (nic, stretch) = (NicContext { design, me, now: start, waiting_flows: flows }, &mut Stretch::default());
+        let is_measured =
+            incoming.as_ref().is_some_and(|it| it.is_measured && network.recording.window.from() <= start);
+        let (nic, stretch) =
+            (NicContext { design, me, now: start, waiting_flows: flows }, &mut Stretch::default());
         let link = (port, &mut sender.wake_at, usual, outlet);
-        let result = run(outgoing, incoming, link, (frames, through), &mut sender.random, stretch, (nic, network));
+        let result =
+            run(outgoing, incoming, link, (frames, through), &mut sender.random, stretch, (nic, network));
         host.bytes_received += u64::from(stretch.delivered.packets) * u64::from(network.transport.mtu);
         counter.count_stretch(stretch, is_measured, cx);
         result
@@ -85,7 +95,8 @@ fn run(
             if !connection.is_next_routine() {
                 break 'stretch Ok(());
             }
-            let frame = connection.send::<true>((0, wake), header_bytes, random, NicContext { now: wake, ..nic });
+            let frame =
+                connection.send::<true>((0, wake), header_bytes, random, NicContext { now: wake, ..nic });
             outlet.send(Time(wake.0 + usual.full.flight.0), &frame.narrow(), |_| {});
             free_at = Time(wake.0 + usual.full.length.0);
             (wake, port.data_gone_at, port.control_run) = (free_at, free_at, 0);
@@ -100,7 +111,8 @@ fn run(
             if !stretch.has_room_for(latency) || port.control_run >= longest_control_run {
                 break Ok(());
             }
-            let Some((packet, is_due)) = connection.receive_routine(&frame, usual.full.bytes, now, design) else {
+            let Some((packet, is_due)) = connection.receive_routine(&frame, usual.full.bytes, now, design)
+            else {
                 break Ok(());
             };
             stretch.add(now, latency, frame.hops(), packet > connection.received.cumulative);
@@ -126,7 +138,8 @@ fn run(
     if let Some(connection) = outgoing.filter(|_| stretch.sent > 0) {
         port.note_data(usual.full.bytes, connection.class);
     }
-    port.bytes_sent += u64::from(stretch.sent) * u64::from(usual.full.bytes) + acks * u64::from(usual.ack.bytes);
+    port.bytes_sent +=
+        u64::from(stretch.sent) * u64::from(usual.full.bytes) + acks * u64::from(usual.ack.bytes);
     (port.free_at, *wake_at, *frames) = (free_at, wake, rest);
     result
 }

@@ -437,7 +437,13 @@ impl Connection {
 
     /// Takes the `answer` to a `packet`. Its kind is given apart, so that the code for each common one is compiled by itself.
     #[inline(always)]
-    pub fn on_answer(&mut self, (answer, kind): (&Frame, Kind), packet: u32, nic: NicContext, network: &Network) -> Result<(), Impossible> {
+    pub fn on_answer(
+        &mut self,
+        (answer, kind): (&Frame, Kind),
+        packet: u32,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
         self.follow_path(nic, network);
         self.follow_answer(answer, nic, network);
         match kind {
