@@ -8,6 +8,7 @@ use warpsim_model::{Advance, Impossible, Packets, Time};
 
 use super::device::Device;
 use super::nic::counter::Summing;
+use super::wake_up::wake_at;
 use super::{Context, Event};
 use crate::{EthernetModel, Network};
 

@@ -110,6 +110,16 @@ impl Frame {
         }
     }
 
+    /// Makes a frame that has no extension into the one that has come to a `port`.
+    #[inline(always)]
+    pub fn refill(&mut self, (port, header): (u16, &Header)) -> &Self {
+        self.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+        // A copy reads the port and the extension as one word, and would wait for two writes to reach the cache.
+        let rest: u32 = zerocopy::transmute!([port, 0]);
+        self.as_mut_bytes()[size_of::<Header>()..].copy_from_slice(rest.as_bytes());
+        self
+    }
+
     /// The frame that has come to a `port`. Where only some fields are read, no others are copied.
     #[inline(always)]
     pub fn read(port: u16, header: &Header) -> Self {
