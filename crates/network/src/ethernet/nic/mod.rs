@@ -19,7 +19,7 @@ mod connection;
 pub mod counter;
 pub mod design;
 pub mod endpoint;
-mod entropy;
+pub mod entropy;
 mod feedback;
 mod go_back_n;
 mod idle;
