@@ -235,7 +235,8 @@ impl Port {
         match frame.header_on_link::<IS_PLAIN>(self.site.hops()) {
             Some((header, amend))
                 if (IS_PLAIN || !self.fragile)
-                    && let Some((to, port)) = foresight::address(self.way(network), frame, network, cx) =>
+                    && let Some((to, port)) =
+                        foresight::address(self.way(network), || *frame, network, cx) =>
             {
                 cx.send_packet(to, port.0, delay, header, amend)
             }

@@ -134,8 +134,11 @@ fn swift_fills_a_flooded_link_with_few_trims_however_it_is_run() {
 fn its_load_balancer_parts_flows_that_have_met_however_it_is_run() {
     let program = Program::at(&PROGRAM, &locate("examples/ethernet.toml"));
     let run = |patience: u32, way: &str| {
-        let flows = "--lenient --set traffic=[{kind=\"permutation\",size=\"2MiB\",messages=1,arrivals=\"together\"}]";
-        program.run(&format!("{way} {flows} --set transport.load_balancing={{kind=\"rehash\",patience={patience}}}"))
+        let flows =
+            "--lenient --set traffic=[{kind=\"permutation\",size=\"2MiB\",messages=1,arrivals=\"together\"}]";
+        program.run(&format!(
+            "{way} {flows} --set transport.load_balancing={{kind=\"rehash\",patience={patience}}}"
+        ))
     };
     let (moving, staying) = (run(2, "--sequential"), run(1_000_000, "--sequential"));
     assert_eq!(figure(&staying, "packets/reordered"), 0.0);

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Key, Narrow, Stub};
-use warpsim_model::{Advance, Impossible, LpId, Model, Random, Time};
+use warpsim_model::{Advance, Impossible, LpId, Model, Random, Time, prefetch_one};
 
 use super::run::{Run, Running};
 use crate::Totals;
@@ -73,11 +73,15 @@ impl<M: Model> Run<'_, M> {
         let [far, early, late] = AHEAD.map(|ahead| turns.get((furthest + ahead).wrapping_sub(AHEAD[0])));
         let (state, bucket) =
             (|lp: u32| &self.lps[lp as usize].process.state, (self.arrivals, self.order.base));
-        let events = |span: &Range<usize>| {
+        let envelopes = |span: &Range<usize>| {
             let places = others[span.start..span.end.min(span.start + FETCHED)].iter();
-            places.map(|&(_, place)| &self.events[place as usize - self.arrivals.len()].event)
+            places.map(|&(_, place)| &self.events[place as usize - self.arrivals.len()])
         };
-        far.inspect(|turn| fetch_lp(LpId(turn.lp), self.lps, 0));
+        let events = |span| envelopes(span).map(|envelope| &envelope.event);
+        if let Some(LpTurn { lp, others, .. }) = far {
+            fetch_lp(LpId(*lp), self.lps, 0);
+            envelopes(others).for_each(prefetch_one);
+        }
         if let Some(LpTurn { lp, packets, others }) = early {
             let packets = &kernel::packets(bucket, &mut stubs[packets.clone()], None);
             hook(

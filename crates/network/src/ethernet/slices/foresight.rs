@@ -16,21 +16,24 @@ use crate::{Network, routing};
 /// A link, the port that it leads to, and the switch there if that has slices.
 pub type Way<'a> = (Link, PortId, Option<&'a Parent>);
 
-/// Where the event goes of a frame that leaves by this way. It is `None` if that takes [care](address_with_care).
+/// Where the event goes of a frame that leaves by this way. It is `None` if that takes [care](address_with_care). Each
+/// of the `frame`'s fields is read only where it is needed.
 #[inline(always)]
 pub fn address(
     (peer, input, parent): Way,
-    frame: &Frame,
+    frame: impl Fn() -> Frame + Copy,
     network: &Network,
     cx: &Context,
 ) -> Option<(Link, PortId)> {
     if let Some(parent) = parent {
-        let (leaf, _) = network.placement.home(frame.destination());
-        if parent.may_lose(|| usual_output(parent, *frame, network)) || frame.leg() != Leg::Direct {
+        let (leaf, _) = network.placement.home(frame().destination());
+        if parent.may_lose(|| usual_output(parent, frame(), network)) || frame().leg() != Leg::Direct {
             return None;
         }
         if let Some(child) = parent.fork.child_towards(leaf) {
-            let cable = routes::choose(parent.fork.cables(), parent.router, frame, network);
+            let cables = parent.fork.cables();
+            let cable =
+                if cables == 1 { 0 } else { routes::choose(cables, parent.router, &frame(), network) };
             let (slice, port) = network.placement.slicing.as_ref()?.address(parent, input, (child, cable));
             return Some((cx.link_to(slice), port));
         }
@@ -54,24 +57,30 @@ pub fn address_with_care(
 }
 
 /// Has a switch send the frame that has this `header` over a sound link, on which it stays narrow.
-#[inline(always)]
-pub fn send(way: Way, header: &Header, is_marked: bool, flight: Time, network: &Network, cx: &mut Context) {
+#[inline(never)]
+pub fn send(way: &Way, header: &Header, is_marked: bool, flight: Time, network: &Network, cx: &mut Context) {
     #[cold]
     #[inline(never)]
-    fn with_care(way: Way, header: Header, flight: Time, network: &Network, cx: &mut Context) {
-        let mut frame = Frame::read(way.1.0, &header);
-        let (to, port) = address_with_care(way, &mut frame, cx.now() + flight, network, cx);
+    fn with_care(
+        way: &Way,
+        header: &Header,
+        is_marked: bool,
+        flight: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let mut onward = *header;
+        Frame::through_switch(header, is_marked)(&mut onward);
+        let mut frame = Frame::read(way.1.0, &onward);
+        let (to, port) = address_with_care(*way, &mut frame, cx.now() + flight, network, cx);
         cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
     }
 
-    let amend = Frame::through_switch(header, is_marked);
-    match address(way, &Frame::read(0, header), network, cx) {
-        Some((to, port)) => cx.send_packet(to, port.0, flight, header, amend),
-        None => {
-            let mut header = *header;
-            amend(&mut header);
-            with_care(way, header, flight, network, cx);
+    match address(*way, || Frame::read(0, header), network, cx) {
+        Some((to, port)) => {
+            cx.send_packet(to, port.0, flight, header, Frame::through_switch(header, is_marked))
         }
+        None => with_care(way, header, is_marked, flight, network, cx),
     }
 }
 

@@ -211,7 +211,7 @@ impl Switch {
                 #[inline(always)]
                 |header: &Header, is_marked, start, flight| {
                     cx.set_time(start);
-                    foresight::send(way, header, is_marked, flight, network, cx);
+                    foresight::send(&way, header, is_marked, flight, network, cx);
                 },
             )
         };
