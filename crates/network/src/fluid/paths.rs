@@ -3,13 +3,13 @@
 use warpsim_model::{Bytes, Random, Time, mix};
 
 use super::View;
+use crate::balancing::LoadBalancing;
 use crate::ethernet::nic::entropy::plane_of;
 use crate::ethernet::nic::part::Lane;
 use crate::ethernet::routes;
 use crate::ids::{EndpointId, EntryId, PortId, RouterId};
 use crate::packet::{Leg, Packet};
 use crate::routing::{self, Origin};
-use crate::scenario::LoadBalancing;
 use crate::topology::Trip;
 
 /// How a flow is spread within a plane.
@@ -34,9 +34,9 @@ impl View<'_> {
     pub fn spreading(&self) -> Spreading {
         let network = self.network;
         let is_hashed = network.ethernet.as_ref().is_some_and(|fabric| fabric.is_hashed);
-        match network.nic.as_ref().filter(|_| is_hashed).map(|nic| nic.load_balancing) {
+        match network.nic.as_ref().filter(|_| is_hashed).map(|nic| &nic.load_balancing) {
             Some(LoadBalancing::Reps) if network.routing.keeps_flows_together() => Spreading::Adaptive,
-            Some(LoadBalancing::Oblivious) => Spreading::Even,
+            Some(LoadBalancing::Oblivious | LoadBalancing::Own(_)) => Spreading::Even,
             _ if network.routing.keeps_flows_together() => Spreading::Pinned,
             _ if network.routing.is_oblivious() => Spreading::Even,
             _ => Spreading::Adaptive,
