@@ -134,6 +134,7 @@ impl Switch {
                 let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
                 (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
                 let frames = &mut lanes.packets(id.index());
+                let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
                 if asks_rule {
                     self.take_routed(id, frames, network, cx);
                 }
@@ -141,6 +142,9 @@ impl Switch {
                     self.output(id, network).advance(frames, through, cx);
                 }
                 let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
+                if was_draining && departure == Time::MAX {
+                    self.queues.release(id);
+                }
                 (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
             }
             self.derived.agenda(&self.ports).words_mut()[nth] = listed;

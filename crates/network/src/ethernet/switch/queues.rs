@@ -49,6 +49,12 @@ impl Queues {
         (&mut self.queues[first..first + classes], &mut self.totals)
     }
 
+    /// Frees the memory of an output at which nothing waits.
+    #[inline(never)]
+    pub fn release(&mut self, output: PortId) {
+        self.of_output(output).0.iter_mut().for_each(|queue| queue.frames = Ring::default());
+    }
+
     /// Brings all but the packets into the cache.
     pub fn warm_up(&self) {
         warpsim_model::touch(&self.queues);
