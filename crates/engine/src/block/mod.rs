@@ -16,7 +16,6 @@
 //! | starting and finishing the LPs | `ends` |
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
-//! | how far they are safe | `front` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
 //! | committing and saving | `fossil` and `shard` |
@@ -27,7 +26,6 @@ mod cancellation;
 mod delivery;
 mod ends;
 mod fossil;
-mod front;
 mod history;
 mod long_window;
 mod lp;
@@ -92,9 +90,6 @@ pub(crate) struct Block<M: Model> {
     /// Its number among the host's tasks.
     pub task: usize,
     pub ids: Range<u32>,
-    /// The layer of all those, if there are skewed fronts, and the furthest front that it has reached.
-    pub layer: usize,
-    passed: Key,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
     /// Until its first turn: the calendars of the blocks that it was [cut](recut) from, which have its events.
@@ -117,6 +112,8 @@ pub(crate) struct Block<M: Model> {
     /// A moving average of the nanoseconds that an event takes in its long turns.
     pub event_time: f64,
 
+    /// The worker in whose arena it allocates, and its share of what that may spend.
+    pub owner: usize,
     pub quota: Quota,
     /// Whether it is to speculate no more, so that it can be [cut afresh](recut).
     pub is_settling: bool,
@@ -156,7 +153,7 @@ struct Spent {
 }
 
 /// A block's share of what its worker may spend on speculation.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Quota {
     memory: u64,
     /// What it keeps of committed history, for the sake of the snapshots.
@@ -192,8 +189,6 @@ impl<M: Model> Block<M> {
         Self {
             task,
             ids,
-            layer: 0,
-            passed: Key::ZERO,
             lps: Vec::new(),
             calendar: Calendar::new(start),
             inherited: None,
@@ -208,6 +203,7 @@ impl<M: Model> Block<M> {
             load: 0,
             survey: Survey::default(),
             event_time: 0.0,
+            owner: 0,
             quota,
             is_settling: false,
             saving_debt: 0,
@@ -226,7 +222,7 @@ impl<M: Model> Block<M> {
     /// Whether a turn would do nothing, unless there is mail.
     #[inline]
     pub fn is_idle(&self, plan: &RoundPlan) -> bool {
-        self.floor >= self.horizon(plan).max(plan.limit)
+        self.floor >= plan.horizon.max(plan.mode.ahead().limit)
             && self.history.open_steps() == 0
             && self.inherited.is_none()
             && !(self.is_tentative() && plan.verdict.is_some())
@@ -261,7 +257,6 @@ impl<M: Model> Block<M> {
         report.floor = report.floor.min(self.floor);
         report.trigger = report.trigger.min(self.first_trigger());
         report.window.is_restless |= !self.is_settled();
-        self.report_lag(plan, report);
     }
 
     /// Whether anything is left of its speculation.
@@ -362,9 +357,7 @@ impl<M: Model> Turn<'_, M> {
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {
-        self.block.bug.is_none()
-            && self.plan.long_window.is_none()
-            && (self.plan.limit > self.plan.horizon || self.block.has_history())
+        self.block.bug.is_none() && (self.plan.runs_ahead() || self.block.has_history())
     }
 
     /// Lends the block the worker's room for events.
@@ -379,13 +372,12 @@ impl<M: Model> Turn<'_, M> {
         if self.block.inherited.is_some() {
             self.block.inherit_events();
         }
-        if self.plan.decision.is_some() {
+        if !self.plan.mode.is_start() {
             self.block.calendar.prefer(self.plan.bucket_length);
         }
         if self.setup.outgrows_cache && self.plan.has_advanced {
             if self.block.last_cost >= BUSY_TURN {
-                let horizon = self.block.horizon(self.plan);
-                self.block.calendar.warm_up(horizon);
+                self.block.calendar.warm_up(self.plan.horizon);
             }
             self.warm_up_stages();
         }
@@ -394,10 +386,10 @@ impl<M: Model> Turn<'_, M> {
     fn fit_calendar(&mut self) {
         let places = hook("`is_switch`", || Places::new(self.model, self.block.ids.clone()));
         // The first round has no length of its own.
-        let length = if self.plan.decision.is_some() {
-            self.plan.bucket_length
-        } else {
+        let length = if self.plan.mode.is_start() {
             self.worker.bucket_length(Time::MAX)
+        } else {
+            self.plan.bucket_length
         };
         self.block.calendar.fit(places, length, &self.setup.tuning);
     }
@@ -406,7 +398,7 @@ impl<M: Model> Turn<'_, M> {
     pub fn end(&mut self, work: usize) {
         self.post_outgoing();
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
-        let horizon = self.block.horizon(self.plan);
+        let horizon = self.plan.horizon;
         self.block.calendar.horizon = horizon.time();
         // A busy block would have many events to look through, and one of them is likely to be near the horizon.
         let work = if self.plan.has_advanced { work } else { work.max(self.block.last_cost as usize) };

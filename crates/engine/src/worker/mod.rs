@@ -12,7 +12,7 @@
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
-//! | rounds that cover many lookaheads | `long_window` while nothing crosses, and `gvt::fronts` while much does |
+//! | rounds that cover many lookaheads | `long_window`, while nothing crosses |
 //! | other hosts | `link`, and `export` for packets and credits |
 
 mod balancer;
@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 
 pub use crate::round::activity::Activity;
 use crate::round::mailbox::Mailbox;
+use crate::round::mode::Mode;
 pub use crate::round::options::{Optimism, Options, Tuning};
 use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
@@ -43,13 +44,13 @@ pub use pool::Pool;
 use pool::Task;
 use review::Review;
 pub use transport::{NoPeers, Transport};
-use warpsim_model::kernel::{Key, Rows};
+use warpsim_model::kernel::{Key, Rows, prefetch_to_write};
 use warpsim_model::{LpId, Model, Output, Time};
 
 pub use crate::block::FastPathFailure;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
-use crate::gvt::{Decision, Pace, Report};
+use crate::gvt::{Pace, Report};
 use crate::panics::silence_model_panics;
 use crate::{Diagnostic, Ledger, Malformed, Profile, Traffic};
 
@@ -82,6 +83,10 @@ pub struct Worker<'p, M: Model> {
     pause_at: usize,
     /// How much it will have done when its solo round is to be shared after all.
     share_at: usize,
+    /// How much it had done when it last had no task.
+    round_began: usize,
+    /// Whether it has looked for helpers since.
+    has_called: bool,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -134,6 +139,8 @@ pub enum Step<S> {
     AwaitsFrames,
     /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
+    /// It has far more to do than usual, and so many tasks wait. As many workers that are off duty should be woken.
+    Overloaded(usize),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
 }
@@ -182,6 +189,8 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_timed_from: None,
             pause_at: 0,
             share_at: usize::MAX,
+            round_began: 0,
+            has_called: false,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -211,6 +220,9 @@ impl<'p, M: Model> Worker<'p, M> {
                     return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
+                    if let Some(waiting) = self.overload() {
+                        return Ok(Step::Overloaded(waiting));
+                    }
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
                     // A panic in `finish` may have poisoned a lock, which lower LPs must not find so.
@@ -236,6 +248,17 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
+    /// How many tasks wait for a worker, if it has just become overloaded in a shared round.
+    #[inline]
+    fn overload(&mut self) -> Option<usize> {
+        let control = self.participant.access()?.control;
+        let is_over = self.workspace.work - self.round_began > control.plan.overload;
+        if !is_over || self.participant.is_solo() || std::mem::replace(&mut self.has_called, true) {
+            return None;
+        }
+        Some(self.participant.unclaimed()).filter(|&waiting| waiting > 0)
+    }
+
     /// Goes on with the task in hand until it is time to pause. Returns what kind of work was last, and what is next.
     #[inline]
     fn run_task(
@@ -243,7 +266,6 @@ impl<'p, M: Model> Worker<'p, M> {
         mut work: Work,
         transport: &mut impl Transport,
     ) -> Result<(Work, Option<Work>), BadInput> {
-        let owner = self.participant.owner();
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
         worker.last_real = worker.last_real.max(plan.last_real);
@@ -267,7 +289,7 @@ impl<'p, M: Model> Worker<'p, M> {
             }
         };
         let mut mail = plan.mail_for(block.task, &previous).peekable();
-        let is_routine = plan.decision == Some(Decision::Continue);
+        let is_routine = plan.mode.is_routine();
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
             block.report(0, plan, &mut output.report);
             return Ok((work, None));
@@ -275,7 +297,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let enter_arena = self.enter_arena;
         let enter =
             |arena, zone: Option<usize>| enter_arena(arena, zone.filter(|_| pool.setup.outgrows_cache));
-        let own_zone = block.task;
+        let (owner, own_zone) = (block.owner, block.task);
         let enter_home = &|lp: Option<LpId>| match lp.map(|lp| pool.home_of(lp)) {
             Some((arena, zone)) => enter(arena, Some(zone)),
             None => enter(owner, Some(own_zone)),
@@ -283,7 +305,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output, enter_home };
         if work == Work::Messaging {
             // Checkpoints come and go, so they are kept out of the zones. Speculation is not, or it could not reuse what it frees there.
-            let lasts = is_routine || plan.decision.is_none();
+            let lasts = is_routine || plan.mode.is_start();
             enter(owner, lasts.then_some(own_zone));
             self.turn_timed_from = turn
                 .worker
@@ -293,31 +315,24 @@ impl<'p, M: Model> Worker<'p, M> {
                 .map(|clock| clock());
             turn.begin();
         }
-        if work == Work::Messaging && plan.decision.is_some() {
-            if plan.long_window.as_ref().is_some_and(|window| !window.is_first_round) && mail.peek().is_some()
-            {
+        if work == Work::Messaging && !plan.mode.is_start() {
+            if plan.mode.long_window().is_some_and(|window| !window.is_first_round) && mail.peek().is_some() {
                 turn.save_for_window();
             }
             turn.read_mail(mail)?;
-            turn.block.check_front(plan)?;
             turn.survey_if_due();
         }
         loop {
-            let next = match (work, plan.decision) {
-                (Work::Messaging, None) => Some(Work::Starting),
-                (Work::Messaging, _) if plan.long_window.is_some() => Some(Work::Speculation),
-                (Work::Speculation, _) if let Some(window) = &plan.long_window => {
-                    (!turn.run_in_window(window)?).then_some(work)
-                }
-                (Work::Messaging, Some(Decision::Continue)) => Some(Work::SafeEvents),
-                (Work::Messaging, Some(Decision::Prepare(time))) => {
+            let next = match (work, &plan.mode) {
+                (Work::Messaging, Mode::Start) => Some(Work::Starting),
+                (Work::Messaging, Mode::Plain(_)) => Some(Work::SafeEvents),
+                (Work::Messaging, &Mode::Prepare(time, _)) => {
                     turn.prepare_cut(Key::at(time));
                     Some(Work::SafeEvents)
                 }
-                (Work::Messaging, Some(Decision::Cut(_) | Decision::End(_) | Decision::Finish(..))) => {
-                    Some(Work::Saving)
-                }
-                (Work::Messaging, Some(Decision::Halt(trigger))) => {
+                (Work::Messaging, Mode::LongWindow(_)) => Some(Work::Speculation),
+                (Work::Messaging, Mode::Cut(_) | Mode::End(_) | Mode::Finish(..)) => Some(Work::Saving),
+                (Work::Messaging, &Mode::Halt(trigger)) => {
                     if let Some(bug) = turn.block.diagnose(model, trigger) {
                         self.diagnostic = Some(*bug?);
                     }
@@ -329,16 +344,19 @@ impl<'p, M: Model> Worker<'p, M> {
                     turn.collect_fossils();
                     (!turn.block.is_settling).then_some(Work::Speculation)
                 }
+                (Work::Speculation, Mode::LongWindow(window)) => {
+                    (!turn.run_in_window(window)?).then_some(work)
+                }
                 (Work::Speculation, _) => {
                     turn.speculate();
                     None
                 }
-                (Work::Starting | Work::Saving, decision) => {
-                    match (decision, &self.origin) {
-                        (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)?),
-                        (Some(Decision::Finish(last, next)), _) => turn.finish_in_turn(last, next),
-                        (Some(Decision::End(_)), _) if pool.setup.is_cautious => {}
-                        (Some(Decision::End(last)), _) => turn.finish(last, 0),
+                (Work::Starting | Work::Saving, mode) => {
+                    match (mode, &self.origin) {
+                        (&Mode::Cut(time), _) => self.shards.push(turn.cut(time)?),
+                        (&Mode::Finish(last, next), _) => turn.finish_in_turn(last, next),
+                        (Mode::End(_), _) if pool.setup.is_cautious => {}
+                        (&Mode::End(last), _) => turn.finish(last, 0),
                         (_, Some(checkpoint)) => turn.resume(checkpoint)?,
                         (_, None) => turn.start(),
                     }
@@ -376,18 +394,18 @@ impl<'p, M: Model> Worker<'p, M> {
     /// Its part of what a full round has brought about, now that it has run its tasks.
     fn outcome(&mut self) -> Option<Outcome<M::Statistics>> {
         let ledger = &mut self.workspace.ledger;
-        let outcome = match self.participant.access()?.control.plan.decision {
-            None => return self.origin.take().and(None),
-            Some(Decision::Continue | Decision::Prepare(_) | Decision::Finish(..)) => return None,
-            Some(Decision::Cut(time)) => {
+        let outcome = match self.participant.access()?.control.plan.mode {
+            Mode::Start => return self.origin.take().and(None),
+            Mode::Plain(_) | Mode::Prepare(..) | Mode::LongWindow(_) | Mode::Finish(..) => return None,
+            Mode::Cut(time) => {
                 // The rows that are taken out next belong to this checkpoint, so the shard must not hold them too.
                 ledger.output.spill();
                 self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
             }
-            Some(Decision::Halt(_)) => Outcome::Halted(self.diagnostic.take()),
-            Some(Decision::End(_)) => Outcome::Ended(std::mem::take(ledger)),
+            Mode::Halt(_) => Outcome::Halted(self.diagnostic.take()),
+            Mode::End(_) => Outcome::Ended(std::mem::take(ledger)),
         };
         self.phase = Phase::Reporting;
         Some(outcome)
@@ -403,6 +421,7 @@ impl<'p, M: Model> Worker<'p, M> {
             self.phase = Phase::Reporting;
             return Ok(Step::Worked(Work::Messaging));
         }
+        (self.round_began, self.has_called) = (self.workspace.work, false);
         self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
@@ -423,11 +442,17 @@ impl<'p, M: Model> Worker<'p, M> {
         if !self.participant.finish() {
             return Ok(Step::Idle);
         }
+        let was_shared = !self.participant.is_solo();
         let round = self.participant.closing().expect("it finished the last task");
+        // The whole host waits for this, and most of what it needs is in other cores' caches.
+        if was_shared {
+            round.outputs.prefetch();
+            prefetch_to_write(round.control);
+        }
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
         if balancer.note_round(report.processed, report.window.work)
-            || balancer.postponed.is_some() && plan.long_window.is_none()
+            || balancer.postponed.is_some() && plan.mode.long_window().is_none()
         {
             Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }
                 .run(report.gvt())?;
@@ -438,7 +463,7 @@ impl<'p, M: Model> Worker<'p, M> {
             coordinator.close_round(report, self.model.least_delay(), self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
-        if matches!(coordinator.plan.decision, Some(Decision::End(_))) {
+        if matches!(coordinator.plan.mode, Mode::End(_)) {
             self.queue_in_order();
         }
         self.phase = Phase::Opening(closed.demand);
@@ -484,6 +509,13 @@ impl<'p, M: Model> Worker<'p, M> {
         self.participant.is_needed()
     }
 
+    /// Whether one of the host's workers has any tasks of its own. If not, it need be woken only when it
+    /// [is needed](Self::is_needed), or when another is [overloaded](Step::Overloaded).
+    #[inline]
+    pub fn is_on_duty(&self, worker: usize) -> bool {
+        self.participant.has_queue(worker)
+    }
+
     /// Whether other workers may have tasks left that it could steal.
     pub fn could_steal(&self) -> bool {
         self.participant.has_queues_to_try()
@@ -496,8 +528,8 @@ impl<'p, M: Model> Worker<'p, M> {
 
     /// If it has just [closed](Step::Closed) a round, and the next is to cut a checkpoint: at what time.
     pub fn next_cut(&mut self) -> Option<Time> {
-        match self.participant.closing()?.control.plan.decision {
-            Some(Decision::Cut(time)) => Some(time),
+        match self.participant.closing()?.control.plan.mode {
+            Mode::Cut(time) => Some(time),
             _ => None,
         }
     }
@@ -517,8 +549,8 @@ impl<'p, M: Model> Worker<'p, M> {
         self.workspace.saving_time.clock = Some(clock);
     }
 
-    /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that has it in its
-    /// queue, so each arena holds the history of its own blocks alone, within their quota. Each block has a zone there.
+    /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that owns
+    /// it, so each arena holds the history of its own blocks alone, within their quota. Each block has a zone there.
     pub fn set_arenas(&mut self, enter: EnterArena<'p>) {
         self.enter_arena = enter;
     }

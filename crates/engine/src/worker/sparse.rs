@@ -6,7 +6,8 @@ use warpsim_model::Model;
 
 use super::coordinator::Coordinator;
 use super::pool::Task;
-use crate::gvt::{Decision, Report};
+use crate::gvt::Report;
+use crate::round::mode::Mode;
 use crate::round::plan::RoundOutput;
 use crate::round::scheduler::{Closing, Participant};
 
@@ -18,18 +19,17 @@ const MOST_BLOCKS: usize = 8;
 pub(super) fn open<M: Model>(participant: &mut Participant<Coordinator, Task<M>, RoundOutput<M>>) -> bool {
     let Closing { control: Coordinator { plan, balancer, .. }, mut tasks, outputs } =
         participant.closing().expect("it closed the last round");
-    let is_plain = plan.long_window.is_none() && plan.verdict.is_none() && plan.limit <= plan.horizon;
-    if !is_plain || plan.decision != Some(Decision::Continue) {
+    if !matches!(plan.mode, Mode::Plain(_)) || plan.verdict.is_some() || plan.runs_ahead() {
         return false;
     }
     let (mut chosen, mut count, mut idle) =
-        ([(0, 0); MOST_BLOCKS], 0, Report { last_real: plan.last_real, ..Report::EMPTY });
-    for (worker, task) in balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?))) {
+        ([0; MOST_BLOCKS], 0, Report { last_real: plan.last_real, ..Report::EMPTY });
+    for task in balancer.parts.iter().filter_map(|part| part.task) {
         let block = tasks.get(task).block();
         if block.is_idle(plan) && plan.mail_for(task, &outputs).next().is_none() {
             block.report(0, plan, &mut idle);
         } else if count < MOST_BLOCKS {
-            (chosen[count], count) = ((worker, task), count + 1);
+            (chosen[count], count) = (task, count + 1);
         } else {
             return false;
         }

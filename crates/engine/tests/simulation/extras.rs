@@ -57,7 +57,6 @@ impl Extras {
             advances: random.chance(0.7),
             deals: random.chance(0.7),
             has_chores: random.chance(0.5),
-            // Only the check mode holds an event that really happens to the layers.
             has_layers: random.chance(0.25) && flaw != Flaw::Lookahead,
             reuses_keys: random.chance(0.5),
             flaw: random.chance(0.5).then(|| (flaw, random.pick(&[3, 20, 100]))),
