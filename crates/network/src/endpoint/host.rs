@@ -174,6 +174,12 @@ impl HostState {
         self.chassis.as_deref().inspect(|&chassis| warpsim_model::prefetch_one(chassis));
     }
 
+    /// Prefetches the first of those parts.
+    #[inline]
+    pub fn prefetch_first_role(&self) {
+        self.roles.first().inspect(|(_, role)| role.prefetch());
+    }
+
     /// Prefetches its part in an entry.
     #[inline(never)]
     pub fn prefetch_role(&self, entry: EntryId) {

@@ -57,7 +57,9 @@ impl Endpoint {
             if due <= frames.peek_time().unwrap_or(through) {
                 cx.set_time(due);
                 self.work(counter, network, cx)?;
-            } else if let Some((time, port, header)) = frames.next() {
+            } else if let Some((time, port, header)) = frames.peek() {
+                self.fetch_ahead(frames);
+                frames.next();
                 cx.set_time(time);
                 self.on_frame(&Frame::read(port, header), counter, network, cx)?;
             } else {

@@ -33,21 +33,33 @@ impl Counter for OneByOne {
     }
 }
 
+/// The least and the greatest of some latencies that have been measured in one period, and that [are alike](Distribution::are_alike).
+/// Any between them changes no extreme, and needs only to be added up.
+#[derive(Clone, Copy)]
+pub struct Band {
+    least: Time,
+    width: Time,
+}
+
+impl Default for Band {
+    /// It holds no latency.
+    fn default() -> Self {
+        Self { least: Time::MAX, width: Time::ZERO }
+    }
+}
+
 /// The full packets that one NIC has sent and taken in a [steady](super::steady) stretch.
 pub struct Stretch {
     pub sent: u32,
-    pub delivered: Deliveries,
+    pub delivered: u32,
     reordered: u32,
-    /// Their least latency, and all.
-    least: u32,
+    hops: u32,
+    last: Time,
+    band: Band,
+    /// The sum of the latencies in that band, and the others.
+    sum: u64,
+    others: usize,
     latencies: [u32; Self::PACKETS],
-}
-
-impl Default for Stretch {
-    #[inline(always)]
-    fn default() -> Self {
-        Self { sent: 0, delivered: Deliveries::default(), reordered: 0, least: u32::MAX, latencies: [0; _] }
-    }
 }
 
 impl Stretch {
@@ -56,16 +68,20 @@ impl Stretch {
 
     #[inline(always)]
     pub fn has_room_for(&self, latency: Time) -> bool {
-        (self.delivered.packets as usize) < Self::PACKETS && latency < LONGEST_LATENCY
+        (self.delivered as usize) < Self::PACKETS && latency < LONGEST_LATENCY
     }
 
     /// A packet has come `now`.
     #[inline(always)]
     pub fn add(&mut self, now: Time, latency: Time, hops: u16, is_early: bool) {
-        self.latencies[self.delivered.packets as usize % Self::PACKETS] = latency.0 as u32;
-        (self.least, self.reordered) =
-            (self.least.min(latency.0 as u32), self.reordered + u32::from(is_early));
-        self.delivered.add(now, latency, hops);
+        (self.delivered, self.hops, self.last) = (self.delivered + 1, self.hops + u32::from(hops), now);
+        self.reordered += u32::from(is_early);
+        if latency.0.wrapping_sub(self.band.least.0) <= self.band.width.0 {
+            self.sum += latency.0;
+        } else {
+            self.latencies[self.others % Self::PACKETS] = latency.0 as u32;
+            self.others += 1;
+        }
     }
 }
 
@@ -75,6 +91,9 @@ pub struct Summing {
     period: Range<Time>,
     sent: u32,
     delivered: Deliveries,
+    /// How many latencies in the band are yet to be observed, and their sum.
+    band: Band,
+    in_band: (u32, u64),
 }
 
 impl Summing {
@@ -86,6 +105,16 @@ impl Summing {
         }
         if delivered.packets > 0 {
             cx.observe(Observation::DeliveredMany(delivered));
+        }
+        self.flush_band(cx);
+    }
+
+    #[inline(always)]
+    fn flush_band(&mut self, cx: &mut Context<impl AnyNetwork>) {
+        let (Band { least, width }, (packets, sum)) =
+            (std::mem::take(&mut self.band), std::mem::take(&mut self.in_band));
+        if packets > 0 {
+            cx.observe(Observation::Latencies { extremes: [least, least + width], packets, sum });
         }
     }
 
@@ -111,23 +140,50 @@ impl Summing {
         self.period.clone()
     }
 
-    /// Counts a `stretch` within its period. The message that has come in that may be `measured`.
+    /// Begins a stretch within its period. The message that comes in that may be `measured`.
+    #[inline(always)]
+    pub fn stretch(&self, measured: bool) -> Stretch {
+        let band = if measured { self.band } else { Band::default() };
+        Stretch {
+            sent: 0,
+            delivered: 0,
+            reordered: 0,
+            hops: 0,
+            last: Time::ZERO,
+            band,
+            sum: 0,
+            others: 0,
+            latencies: [0; _],
+        }
+    }
+
     #[inline(always)]
     pub fn count_stretch(&mut self, stretch: &Stretch, measured: bool, cx: &mut Context<impl AnyNetwork>) {
-        let Stretch { sent, delivered, reordered, least, ref latencies } = *stretch;
+        let Stretch { sent, delivered, reordered, hops, last, sum, others, .. } = *stretch;
         self.sent += sent;
-        self.delivered.merge(delivered);
+        self.delivered.add_many(delivered, last, sum, hops.into());
+        self.in_band = (self.in_band.0 + delivered - others as u32, self.in_band.1 + sum);
         if reordered > 0 {
             cx.observe(Observation::ReorderedMany(reordered));
         }
-        if measured && delivered.packets > 0 {
-            match Distribution::are_alike(least.into(), delivered.latency_max) {
-                true => cx.observe(Observation::Latencies { least: Time(least.into()), of: delivered }),
-                false => {
-                    let all = &latencies[..delivered.packets as usize];
-                    all.iter().for_each(|&latency| cx.observe(Observation::Latency(Time(latency.into()))));
-                }
-            }
+        if others > 0 {
+            self.count_latencies(&stretch.latencies[..others], measured, cx);
+        }
+    }
+
+    /// Those of packets that are counted otherwise. The band then takes in the last, or moves there.
+    #[inline(never)]
+    fn count_latencies(&mut self, latencies: &[u32], measured: bool, cx: &mut Context<impl AnyNetwork>) {
+        let all = latencies.iter().map(|&latency| Time(latency.into()));
+        all.clone().for_each(|latency| self.delivered.add_latency(latency));
+        let Some(last) = all.clone().next_back().filter(|_| measured) else { return };
+        all.for_each(|latency| cx.observe(Observation::Latency(latency)));
+        let Band { least, width } = self.band;
+        if Distribution::are_alike(last.0, least.0) {
+            self.band = Band { least: least.min(last), width: (least + width).max(last) - least.min(last) };
+        } else {
+            self.flush_band(cx);
+            self.band = Band { least: last, width: Time::ZERO };
         }
     }
 
@@ -162,7 +218,7 @@ impl Counter for Summing {
         if !(is_usual && self.period.contains(&time)) {
             return self.count_unusual(delivery, network, cx);
         }
-        self.delivered.add(time, latency, delivery.hops);
+        self.delivered.add(delivery);
         if measured {
             cx.observe(Observation::Latency(latency));
         }

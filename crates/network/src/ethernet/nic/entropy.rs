@@ -65,16 +65,23 @@ impl Entropies {
         [now, frozen_until]: [Time; 2],
         random: &mut Random,
     ) -> u16 {
-        match self {
-            Self::Ecmp => 0,
-            Self::Own(state) => {
-                std::hint::cold_path();
-                if let LoadBalancing::Own(own) = rule { own.choose(state, count, now, random) } else { 0 }
-            }
-            Self::Oblivious(round) => round.next(count, random),
-            Self::Reps(cache) => {
-                cache.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16)
-            }
+        if let Self::Reps(cache) = self {
+            return cache.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16);
+        }
+        if let Self::Ecmp = self { 0 } else { self.next_by_other_rule((rule, count), now, random) }
+    }
+
+    #[inline(never)]
+    fn next_by_other_rule(
+        &mut self,
+        (rule, count): (&LoadBalancing, u32),
+        now: Time,
+        random: &mut Random,
+    ) -> u16 {
+        match (self, rule) {
+            (Self::Oblivious(round), _) => round.next(count, random),
+            (Self::Own(state), LoadBalancing::Own(own)) => own.choose(state, count, now, random),
+            _ => 0,
         }
     }
 

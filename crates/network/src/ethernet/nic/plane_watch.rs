@@ -1,10 +1,12 @@
-//! How a connection that sprays finds out that a plane is dead, and that it is back.
+//! What a connection that sprays knows of each plane: its entropies, whether it is dead, and when it is back.
 //!
 //! When a packet is lost, the planes in which no answer has lately come count as *silent*, unless they have carried a later one.
 //! They get no data, but a request in every timeout, until an answer comes in them. So a wrong guess costs a round trip.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Portable, Time, prefetch_one};
+
+use super::entropy::Entropies;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct PlaneWatch {
@@ -12,8 +14,9 @@ pub struct PlaneWatch {
     silent: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 struct Plane {
+    entropies: Entropies,
     /// When its last answer came, or zero.
     heard_at: Time,
     /// When the latest packet left that it is known to have carried.
@@ -23,8 +26,28 @@ struct Plane {
 }
 
 impl PlaneWatch {
-    pub fn new(planes: usize) -> Self {
-        Self { planes: vec![Plane::default(); planes].into(), silent: 0 }
+    pub fn new(planes: usize, entropies: impl Fn() -> Entropies) -> Self {
+        let plane = |_| Plane {
+            entropies: entropies(),
+            heard_at: Time::ZERO,
+            carried_at: Time::ZERO,
+            next_request: None,
+        };
+        Self { planes: (0..planes).map(plane).collect(), silent: 0 }
+    }
+
+    #[inline(always)]
+    pub fn entropies(&mut self, plane: usize) -> &mut Entropies {
+        &mut self.planes[plane].entropies
+    }
+
+    pub fn all_entropies(&mut self) -> impl Iterator<Item = &mut Entropies> {
+        self.planes.iter_mut().map(|plane| &mut plane.entropies)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.planes.iter().for_each(|plane| prefetch_one(&plane.entropies));
     }
 
     #[inline]

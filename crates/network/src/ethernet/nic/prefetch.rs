@@ -11,6 +11,8 @@ use crate::event::Announcement;
 
 /// A timer's connection is fetched so many timers ahead.
 pub(super) const TIMERS_AHEAD: usize = 2;
+/// The same for a frame's. The processor drops prefetches that come in a burst.
+const FRAMES_AHEAD: usize = 2;
 
 impl Endpoint {
     /// Prefetches its ports and its latest connections, and says whether it has no others.
@@ -36,26 +38,39 @@ impl Endpoint {
         if !self.prefetch_connections() {
             self.sender.ready.prefetch();
             self.sender.timers.prefetch();
+            self.host.prefetch();
             read(frames).for_each(|frame| self.prefetch_entry(&frame));
         }
     }
 
-    /// Prefetches those connections, or else the records of its only one.
+    /// Prefetches the first of those connections, or else the records of its only one.
     #[inline(always)]
     pub fn fetch_late(&self, frames: &Packets) {
-        let Self { sender, receiver, .. } = self;
+        let sender = &self.sender;
         if self.has_few_connections() {
             let answered = read(frames).filter(Frame::is_answer).map(|answer| answer.sequence);
             sender.connections.latest().inspect(|connection| connection.prefetch_records(answered));
             return;
         }
-        sender.prefetch_next();
         sender.timers.prefetch_upcoming();
-        for frame in read(frames) {
-            match frame.is_answer() {
-                true => sender.connections.prefetch_peer(frame.source()),
-                false => receiver.connections.prefetch_peer(frame.source()),
-            }
+        self.host.prefetch_first_role();
+        read(frames).take(FRAMES_AHEAD).for_each(|frame| self.prefetch_connection(&frame));
+        sender.prefetch_next();
+    }
+
+    /// Prefetches the connection of a frame that is a few behind the first.
+    #[inline(always)]
+    pub(super) fn fetch_ahead(&self, frames: &Packets) {
+        if let Some((_, port, header)) = frames.get(FRAMES_AHEAD).filter(|_| !self.has_few_connections()) {
+            self.prefetch_connection(&Frame::read(port, header));
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_connection(&self, frame: &Frame) {
+        match frame.is_answer() {
+            true => self.sender.connections.prefetch_peer(frame.source()),
+            false => self.receiver.connections.prefetch_peer(frame.source()),
         }
     }
 
@@ -90,8 +105,10 @@ impl Endpoint {
 
     #[inline(always)]
     pub fn fetch_late_for(&self, event: &Event) {
-        if let Event::Manifest(Announcement { source, .. }) = *event {
-            self.receiver.connections.prefetch_peer(source);
+        match *event {
+            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_peer(source),
+            Event::Traffic { entry, .. } => self.host.prefetch_role(entry),
+            _ => {}
         }
     }
 }

@@ -70,7 +70,11 @@ impl Ready {
     #[inline(always)]
     pub fn prefetch(&self) {
         let rest = &self.first.rest;
-        rest.front().into_iter().chain(rest.back()).for_each(|end| prefetch_at(end));
+        if let (Some(front), Some(back)) = (rest.front(), rest.back()) {
+            [front, back].into_iter().for_each(|end| {
+                (0..2).for_each(|line| prefetch_at(std::ptr::from_ref(end).wrapping_byte_add(64 * line)))
+            });
+        }
     }
 
     /// How many of its flows are of this `class` or a higher one.

@@ -18,7 +18,7 @@ use crate::ethernet::port::Port;
 use crate::ids::PortId;
 use crate::report::Observation;
 
-const TURNS_AHEAD: usize = 3;
+const TURNS_AHEAD: usize = 2;
 
 impl<L: LinkLayer> Sender<L> {
     /// Sends what is due now, at the time that it has [noted](Self::wake_at).
@@ -163,7 +163,7 @@ impl<L: LinkLayer> Sender<L> {
         }
     }
 
-    /// Sends a connection's next packet, if that is [routine](Connection::is_next_routine). That does not depend on its port, or the
+    /// Sends a connection's next packet, if that is [routine](Connection::routine_packets). That does not depend on its port, or the
     /// connection's state would show whether its link will ever fail, and a what-if's checkpoints would not be a replay's.
     #[inline(always)]
     fn send_routine(
@@ -176,12 +176,17 @@ impl<L: LinkLayer> Sender<L> {
     ) -> bool {
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
         let Some(connection) = self.connections.get(handle) else { return false };
-        if !connection.is_next_routine() {
+        if connection.routine_packets() == 0 {
             return false;
         }
-        let frame =
-            connection.send::<true>((plane, nic.now), network.transport.header, &mut self.random, nic);
-        self.link.send_data((plane, port), &frame, network, cx);
+        connection.send_routine(
+            (plane, &[nic.now]),
+            network.transport.header,
+            &mut self.random,
+            nic,
+            #[inline(always)]
+            |frame| self.link.send_data((plane, port), &frame, network, cx),
+        );
         counter.count_sent(network, cx);
         self.note_sent((plane, nic.now), shape, network);
         self.rotate(queue);
@@ -209,7 +214,7 @@ impl<L: LinkLayer> Sender<L> {
                 let (retry, header) = (connection.is_retransmitting(), network.transport.header);
                 self.link.send_data(
                     (plane, port),
-                    &connection.send::<false>((plane, start), header, &mut self.random, nic),
+                    &connection.send((plane, start), header, &mut self.random, nic),
                     network,
                     cx,
                 );
@@ -267,14 +272,22 @@ impl<L: LinkLayer> Sender<L> {
     /// Prefetches the connection that sends a few turns from now.
     #[inline(always)]
     fn prefetch_ahead(&self, queue: usize) {
-        self.ready.behind_front(queue, TURNS_AHEAD).inspect(|&handle| self.connections.prefetch(handle));
+        self.ready.behind_front(queue, TURNS_AHEAD).inspect(|&handle| self.prefetch_for_sending(handle));
+    }
+
+    #[inline(always)]
+    fn prefetch_for_sending(&self, handle: Handle) {
+        self.connections.prefetch_part::<{ Connection::BYTES_FOR_SENDING }>(handle);
     }
 
     /// Prefetches those that send before that one.
     #[inline(always)]
     pub fn prefetch_next(&self) {
-        let behind = (1..=TURNS_AHEAD).map_while(|turns| self.ready.behind_front(0, turns));
-        self.ready.front(0).into_iter().chain(behind).for_each(|handle| self.connections.prefetch(handle));
+        let Some(front) = self.ready.front(0) else { return };
+        self.prefetch_for_sending(front);
+        for turns in 1..=TURNS_AHEAD {
+            self.ready.behind_front(0, turns).inspect(|&handle| self.prefetch_for_sending(handle));
+        }
     }
 }
 

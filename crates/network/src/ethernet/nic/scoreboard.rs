@@ -17,16 +17,27 @@ const FIRST_RECORDS: usize = 4;
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Scoreboard {
-    /// A ring, whose length is a power of two, with each packet that has been sent from the first unacknowledged one on. It
-    /// is `few` until that is too short.
-    #[serde(with = "warpsim_model::in_bulk")]
-    many: Vec<Record>,
+    /// Of each packet that has been sent, from the first unacknowledged one on.
+    records: Ring,
     arrived: PacketSet,
     /// No packet before this one is outstanding for the first time.
     oldest_new: u32,
     /// Once it has lost a packet.
     losses: Option<Box<Losses>>,
-    few: [Record; FIRST_RECORDS],
+}
+
+/// Its length is a power of two.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+enum Ring {
+    Few([Record; FIRST_RECORDS]),
+    Many(#[serde(with = "warpsim_model::in_bulk")] Vec<Record>),
+}
+
+impl Default for Ring {
+    #[inline(always)]
+    fn default() -> Self {
+        Self::Few(Default::default())
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -87,14 +98,30 @@ impl Record {
 
 impl Scoreboard {
     #[inline(always)]
+    fn ring(&self) -> &[Record] {
+        match &self.records {
+            Ring::Few(ring) => ring,
+            Ring::Many(ring) => ring,
+        }
+    }
+
+    #[inline(always)]
+    fn ring_mut(&mut self) -> &mut [Record] {
+        match &mut self.records {
+            Ring::Few(ring) => ring,
+            Ring::Many(ring) => ring,
+        }
+    }
+
+    #[inline(always)]
     fn record(&self, packet: u32) -> &Record {
-        let ring = if self.many.is_empty() { &self.few[..] } else { &self.many };
+        let ring = self.ring();
         &ring[packet as usize & (ring.len() - 1)]
     }
 
     #[inline(always)]
     fn record_mut(&mut self, packet: u32) -> &mut Record {
-        let ring = if self.many.is_empty() { &mut self.few[..] } else { &mut self.many };
+        let ring = self.ring_mut();
         &mut ring[packet as usize & (ring.len() - 1)]
     }
 
@@ -113,7 +140,7 @@ impl Scoreboard {
     /// How many records it has room for.
     #[inline(always)]
     pub fn capacity(&self) -> u32 {
-        self.many.len().max(FIRST_RECORDS) as u32
+        self.ring().len() as u32
     }
 
     #[cold]
@@ -123,7 +150,7 @@ impl Scoreboard {
         for packet in progress.unacknowledged..progress.unsent {
             records[packet as usize & (length - 1)] = *self.record(packet);
         }
-        (self.many, self.few) = (records, Default::default());
+        self.records = Ring::Many(records);
     }
 
     /// Notes that the next packet leaves.
@@ -135,15 +162,17 @@ impl Scoreboard {
         if progress.unsent - progress.unacknowledged == self.capacity() {
             self.grow(progress);
         }
-        self.send_new(progress, now);
+        self.send_new(progress, &[now]);
     }
 
-    /// The same for a new packet whose record fits.
+    /// The same for new packets whose records fit, and that leave at these `starts`.
     #[inline(always)]
-    pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
-        let packet = progress.next;
-        *self.record_mut(packet) = Record::new(now, 1);
-        (progress.next, progress.unsent) = (packet + 1, packet + 1);
+    pub fn send_new(&mut self, progress: &mut Progress, starts: &[Time]) {
+        let (ring, first) = (self.ring_mut(), progress.next as usize);
+        let mask = ring.len() - 1;
+        (first..).zip(starts).for_each(|(packet, &start)| ring[packet & mask] = Record::new(start, 1));
+        progress.next += starts.len() as u32;
+        progress.unsent = progress.next;
     }
 
     #[cold]

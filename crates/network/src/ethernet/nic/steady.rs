@@ -5,7 +5,7 @@
 //! round them is looked up once: the link, the turn, the timers and the statistics. The first thing that needs any other decision
 //! ends the stretch. The handler takes no stretches, so the reference checks them.
 
-use warpsim_model::{Impossible, Outlet, Packets, Random, Time};
+use warpsim_model::{Header, Impossible, Outlet, Packets, Random, Time};
 
 use super::connection::{Connection, NicContext};
 use super::counter::{Stretch, Summing};
@@ -53,19 +53,19 @@ impl Endpoint {
         if start < period.start || busy_until > network.recording.window.edge(port.edges_passed) {
             return Ok(());
         }
-        let [least, most] = [Time::min, Time::max].map(|pick| pick(usual.full.flight, usual.ack.flight));
-        let Some(outlet) = cx.outlet(port.peer, port.peer_port.0, least, busy_until.saturating_add(most))
+        let latest = busy_until.saturating_add(usual.full.flight.max(usual.ack.flight));
+        let Some(outlet) = cx.outlet(port.peer, port.peer_port.0, usual.least_flight, latest)
         else {
             return Ok(());
         };
         let is_measured =
             incoming.as_ref().is_some_and(|it| it.is_measured && network.recording.window.from() <= start);
         let (nic, stretch) =
-            (NicContext { design, me, now: start, waiting_flows: flows }, &mut Stretch::default());
+            (NicContext { design, me, now: start, waiting_flows: flows }, &mut counter.stretch(is_measured));
         let link = (port, &mut sender.wake_at, usual, outlet);
         let result =
             run(outgoing, incoming, link, (frames, through), &mut sender.random, stretch, (nic, network));
-        host.bytes_received += u64::from(stretch.delivered.packets) * u64::from(network.transport.mtu);
+        host.bytes_received += u64::from(stretch.delivered) * u64::from(network.transport.mtu);
         counter.count_stretch(stretch, is_measured, cx);
         result
     }
@@ -81,81 +81,143 @@ fn run(
     stretch: &mut Stretch,
     (nic, network): (NicContext, &Network),
 ) -> Result<(), Impossible> {
-    let (header_bytes, mtu, design) = (network.transport.header, network.transport.mtu, nic.design);
-    let (mut free_at, mut wake, mut acks, mut rest) = (port.free_at, *wake_at, 0, std::mem::take(frames));
-    let longest_control_run = if outgoing.is_some() { design.control_weight } else { u32::MAX };
-    let result = 'stretch: loop {
-        let next = rest.peek_time().filter(|&time| time <= through);
-        while wake <= next.unwrap_or(through) {
-            wake = wake.max(free_at);
-            if wake > next.unwrap_or(through) {
-                break;
-            }
-            let Some(connection) = outgoing.as_deref_mut() else { break 'stretch Ok(()) };
-            if !connection.is_next_routine() {
-                break 'stretch Ok(());
-            }
-            let frame =
-                connection.send::<true>((0, wake), header_bytes, random, NicContext { now: wake, ..nic });
-            outlet.send(Time(wake.0 + usual.full.flight.0), &frame.narrow(), |_| {});
-            free_at = Time(wake.0 + usual.full.length.0);
-            (wake, port.data_gone_at, port.control_run) = (free_at, free_at, 0);
-            stretch.sent += 1;
-        }
-        let Some((now, _, header)) = rest.peek().filter(|_| next.is_some()) else { break Ok(()) };
-        let frame = Frame::read(0, header);
-        if let Some(connection) = incoming.as_deref_mut()
-            && frame.is_routine([connection.peer(), nic.me], mtu)
-        {
-            let latency = now - frame.sent();
-            if !stretch.has_room_for(latency) || port.control_run >= longest_control_run {
-                break Ok(());
-            }
-            let Some((packet, is_due)) = connection.receive_routine(&frame, usual.full.bytes, now, design)
+    let (UsualTransits { full, ack, .. }, mtu) = (usual, network.transport.mtu);
+    let mut link = Link {
+        free_at: port.free_at,
+        wake_at: *wake_at,
+        control_run: port.control_run,
+        booked: 0,
+        starts: [Time::ZERO; _],
+    };
+    let longest_control_run = if outgoing.is_some() { nic.design.control_weight } else { u32::MAX };
+    let (mut taken, mut acks) = (0, 0);
+    // Each turn ends with an acknowledgement that has come, since the packets that leave before that depend on no other frame.
+    let result = loop {
+        let routine = outgoing
+            .as_ref()
+            .map_or(0, |connection| connection.routine_packets() as usize)
+            .min(Stretch::PACKETS);
+        let other = loop {
+            let next = frames.get(taken).filter(|&(time, ..)| time <= through);
+            let is_through = link.book_through(next.map_or(through, |(time, ..)| time), routine, full.length);
+            let (Some((now, _, header)), true) = (next, is_through) else { break None };
+            let frame = Frame::read(0, header);
+            let Some(connection) =
+                incoming.as_deref_mut().filter(|it| frame.is_routine([it.peer(), nic.me], mtu))
             else {
-                break Ok(());
+                break Some((now, header));
+            };
+            let latency = now - frame.sent();
+            if !stretch.has_room_for(latency) || link.control_run >= longest_control_run {
+                break None;
+            }
+            let Some((packet, is_due)) = connection.receive_routine(&frame, full.bytes, now, nic.design)
+            else {
+                break None;
             };
             stretch.add(now, latency, frame.hops(), packet > connection.received.cumulative);
             if is_due {
-                let ack = connection.answer(&frame.without_flags(), packet, Kind::Ack, design);
-                free_at = free_at.max(now);
-                outlet.send(Time(free_at.0 + usual.ack.flight.0), &ack.narrow(), |_| {});
-                (free_at.0, acks) = (free_at.0 + usual.ack.length.0, acks + 1);
-                port.control_run = port.control_run.saturating_add(1);
+                let answer = connection.answer(&frame.without_flags(), packet, Kind::Ack, nic.design);
+                outlet.send(link.book_control(now, ack.length) + ack.flight, &answer.narrow(), |_| {});
+                acks += 1;
             }
-        } else if let Some(connection) = outgoing.as_deref_mut()
-            && frame.is_ack_between([connection.peer(), nic.me])
-            && let Some(packet) = connection.queue.number_of(frame.sequence)
-        {
-            if let Err(impossible) = take_ack(connection, header, packet, (&nic, now), network) {
-                break Err(impossible);
-            }
-        } else {
-            break Ok(());
+            taken += 1;
+        };
+        let Some(connection) = outgoing.as_deref_mut() else { break Ok(()) };
+        if let starts @ &[.., last] = &link.starts[..std::mem::take(&mut link.booked)] {
+            send(connection, starts, (&mut outlet, full.flight), random, (&nic, network));
+            port.note_data(full.bytes, connection.class);
+            (port.data_gone_at, stretch.sent) = (last + full.length, stretch.sent + starts.len() as u32);
         }
-        rest.next();
+        match other.map(|frame| take_ack(connection, frame, &nic, network)) {
+            Some(Ok(true)) => taken += 1,
+            Some(Err(impossible)) => break Err(impossible),
+            _ => break Ok(()),
+        }
     };
-    if let Some(connection) = outgoing.filter(|_| stretch.sent > 0) {
-        port.note_data(usual.full.bytes, connection.class);
-    }
-    port.bytes_sent +=
-        u64::from(stretch.sent) * u64::from(usual.full.bytes) + acks * u64::from(usual.ack.bytes);
-    (port.free_at, *wake_at, *frames) = (free_at, wake, rest);
+    port.bytes_sent += u64::from(stretch.sent) * u64::from(full.bytes) + acks * u64::from(ack.bytes);
+    (port.free_at, *wake_at, port.control_run) = (link.free_at, link.wake_at, link.control_run);
+    frames.skip_first(taken);
     result
 }
 
-/// The same step is compiled twice. In one copy, all is known that a plain acknowledgement says.
+/// A NIC's link, as far as it changes with each frame.
+struct Link {
+    free_at: Time,
+    wake_at: Time,
+    control_run: u32,
+    /// When the data packets start that are booked and not yet made.
+    booked: usize,
+    starts: [Time; Stretch::PACKETS],
+}
+
+impl Link {
+    /// Books the data packets that start up to a time, but only the `most` in all. Says whether it has got `through` that.
+    #[inline(always)]
+    fn book_through(&mut self, through: Time, most: usize, length: Time) -> bool {
+        if self.wake_at <= through {
+            self.wake_at = self.wake_at.max(self.free_at);
+        }
+        while self.wake_at <= through {
+            if self.booked >= most {
+                return false;
+            }
+            self.starts[self.booked] = self.wake_at;
+            self.free_at = Time(self.wake_at.0 + length.0);
+            (self.wake_at, self.control_run, self.booked) = (self.free_at, 0, self.booked + 1);
+        }
+        true
+    }
+
+    /// Returns when it starts.
+    #[inline(always)]
+    fn book_control(&mut self, now: Time, length: Time) -> Time {
+        let start = self.free_at.max(now);
+        (self.free_at, self.control_run) = (Time(start.0 + length.0), self.control_run.saturating_add(1));
+        start
+    }
+}
+
+#[inline(never)]
+fn send(
+    connection: &mut Connection,
+    starts: &[Time],
+    (outlet, flight): (&mut Outlet<Event>, Time),
+    random: &mut Random,
+    (&nic, network): (&NicContext, &Network),
+) {
+    let send = |frame: Frame| outlet.send(Time(frame.sent().0 + flight.0), &frame.narrow(), |_| {});
+    connection.send_routine((0, starts), network.transport.header, random, nic, send);
+}
+
+/// Takes a frame if it acknowledges a packet of this `connection`, and says whether it does. The same step is compiled twice. In one
+/// copy, all is known that a plain acknowledgement says.
 #[inline(never)]
 fn take_ack(
     connection: &mut Connection,
-    header: &warpsim_model::Header,
+    (now, header): (Time, &Header),
+    nic: &NicContext,
+    network: &Network,
+) -> Result<bool, Impossible> {
+    let (ack, nic) = (Frame::read(0, header), NicContext { now, ..*nic });
+    let is_own = ack.is_ack_between([connection.peer(), nic.me]);
+    let Some(packet) = is_own.then(|| connection.queue.number_of(ack.sequence)).flatten() else {
+        return Ok(false);
+    };
+    match ack.as_plain_ack() {
+        Some(plain) => connection.on_answer((&plain, Kind::Ack), packet, nic, network)?,
+        None => take_any_ack(connection, header, packet, &nic, network)?,
+    }
+    Ok(true)
+}
+
+#[inline(never)]
+fn take_any_ack(
+    connection: &mut Connection,
+    header: &Header,
     packet: u32,
-    (nic, now): (&NicContext, Time),
+    nic: &NicContext,
     network: &Network,
 ) -> Result<(), Impossible> {
-    let (ack, nic) = (Frame::read(0, header), NicContext { now, ..*nic });
-    match ack.as_plain_ack() {
-        Some(plain) => connection.on_answer((&plain, Kind::Ack), packet, nic, network),
-        None => connection.on_answer((&ack, Kind::Ack), packet, nic, network),
-    }
+    connection.on_answer((&Frame::read(0, header), Kind::Ack), packet, *nic, network)
 }

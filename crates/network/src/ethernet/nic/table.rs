@@ -18,6 +18,8 @@ use crate::ids::EndpointId;
 const SPARE_SLOTS: usize = 4;
 const GRACE: Time = Time::from_ns(20_000);
 
+const WORD: usize = u64::BITS as usize;
+
 /// A connection's place in its table. A timer or a queue may hold one for longer than the connection is there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct Handle {
@@ -43,7 +45,7 @@ pub trait Listed {
 #[repr(u32, align(64))]
 enum Slot<C> {
     Used { serial: u32, connection: C },
-    Free { next: u32 },
+    Free,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -54,12 +56,14 @@ pub struct Table<C> {
     #[serde(skip)]
     recent: Recent,
     used: u32,
-    /// The first of the free slots, or the number of slots if none is.
-    free: u32,
+    /// The slot after the one that was taken last.
+    cursor: u32,
     /// By peer: one more than the slot of its only connection; or else what it has, if it has had several at once.
     sole: FlatMap<NonZeroU32>,
     crowds: Option<Box<FlatMap<Crowd>>>,
     next_serial: u32,
+    /// A bit for each slot that is free.
+    free: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Portable)]
@@ -112,7 +116,16 @@ impl Crowd {
 impl<C> Default for Table<C> {
     fn default() -> Self {
         let (recent, sole) = Default::default();
-        Self { slots: Vec::new(), recent, used: 0, free: 0, sole, crowds: None, next_serial: 0 }
+        Self {
+            slots: Vec::new(),
+            recent,
+            used: 0,
+            cursor: 0,
+            free: Vec::new(),
+            sole,
+            crowds: None,
+            next_serial: 0,
+        }
     }
 }
 
@@ -135,7 +148,7 @@ impl<C: Listed> Table<C> {
     fn at(&mut self, slot: u32) -> Option<(Handle, &mut C)> {
         match self.slots.get_mut(slot as usize)? {
             Slot::Used { serial, connection } => Some((Handle { slot, serial: *serial }, connection)),
-            Slot::Free { .. } => None,
+            Slot::Free => None,
         }
     }
 
@@ -176,19 +189,37 @@ impl<C: Listed> Table<C> {
         (peer, lane, first): (EndpointId, Option<Lane>, u32),
         make: impl FnOnce() -> C,
     ) -> (Handle, &mut C) {
-        let slot = self.list(peer, lane, first);
-        if slot == self.free {
+        let vacancy = self.vacancy();
+        let slot = self.list((peer, lane, first), vacancy);
+        if slot == vacancy {
             if slot as usize == self.slots.len() {
                 self.extend();
             }
-            let place = &mut self.slots[slot as usize];
-            let Slot::Free { next } = *place else { unreachable!("it was listed as free") };
-            *place = Slot::Used { serial: self.next_serial, connection: make() };
-            (self.free, self.used, self.next_serial) =
-                (next, self.used + 1, self.next_serial.wrapping_add(1));
-            self.prefetch_slot(next);
+            self.free[slot as usize / WORD] &= !(1 << (slot as usize % WORD));
+            let new = Slot::Used { serial: self.next_serial, connection: make() };
+            // To drop what is there, it would have to read it.
+            std::mem::forget(std::mem::replace(&mut self.slots[slot as usize], new));
+            (self.cursor, self.used, self.next_serial) =
+                (slot + 1, self.used + 1, self.next_serial.wrapping_add(1));
         }
         self.at(slot).expect("a connection is listed only while it is here")
+    }
+
+    /// The slot for the next connection. They are taken in turn, so that the connections of a burst lie in the order in which
+    /// they are served. It is a new one if few are free, since finding those could take long.
+    #[inline(always)]
+    fn vacancy(&self) -> u32 {
+        let (slots, cursor) = (self.slots.len(), self.cursor as usize);
+        if slots - self.used as usize <= slots / WORD {
+            return slots as u32;
+        }
+        let later = self.free.get(cursor / WORD).map_or(0, |word| word >> (cursor % WORD));
+        if later != 0 {
+            return self.cursor + later.trailing_zeros();
+        }
+        let mut words = (cursor / WORD + 1..self.free.len()).chain(0..self.free.len());
+        let word = words.find(|&word| self.free[word] != 0).expect("some are free");
+        (word * WORD) as u32 + self.free[word].trailing_zeros()
     }
 
     #[inline(never)]
@@ -196,19 +227,13 @@ impl<C: Listed> Table<C> {
         if self.slots.len() < SPARE_SLOTS {
             self.slots.reserve_exact(1);
         }
-        self.slots.push(Slot::Free { next: self.free + 1 });
-        if self.slots.len() + 1 < self.slots.capacity() {
-            let ahead = self.slots.as_ptr_range().end.wrapping_add(1);
-            (0..size_of::<Slot<C>>())
-                .step_by(64)
-                .for_each(|offset| prefetch_at(ahead.wrapping_byte_add(offset)));
-        }
+        self.slots.push(Slot::Free);
+        self.free.resize(self.slots.len().div_ceil(WORD), 0);
     }
 
-    /// The slot for a part, which is the first free one if it needs a new connection.
+    /// The slot for a part, which is the `vacancy` if it needs a new connection.
     #[inline(never)]
-    fn list(&mut self, peer: EndpointId, lane: Option<Lane>, first: u32) -> u32 {
-        let vacancy = self.free;
+    fn list(&mut self, (peer, lane, first): (EndpointId, Option<Lane>, u32), vacancy: u32) -> u32 {
         if self.crowds.as_ref().is_none_or(|crowds| crowds.get(peer.0).is_none()) {
             let slot = self.sole.entry(peer.0, || NonZeroU32::MIN.saturating_add(vacancy)).get() - 1;
             let other = (slot != vacancy).then(|| self.at(slot)).flatten().map(|(_, other)| other);
@@ -253,7 +278,7 @@ impl<C: Listed> Table<C> {
     #[inline]
     pub fn remove(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         self.unlist(handle);
-        self.slots[handle.slot as usize] = Slot::Free { next: self.free };
+        self.slots[handle.slot as usize] = Slot::Free;
         self.vacate(handle, timers, now);
     }
 
@@ -261,7 +286,7 @@ impl<C: Listed> Table<C> {
     #[inline(never)]
     pub fn take(&mut self, handle: Handle, timers: &mut Timers, now: Time) -> Option<C> {
         self.unlist(handle);
-        let slot = std::mem::replace(&mut self.slots[handle.slot as usize], Slot::Free { next: self.free });
+        let slot = std::mem::replace(&mut self.slots[handle.slot as usize], Slot::Free);
         self.vacate(handle, timers, now);
         if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
     }
@@ -284,10 +309,12 @@ impl<C: Listed> Table<C> {
 
     #[inline(always)]
     fn vacate(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
-        (self.free, self.used) = (handle.slot, self.used - 1);
+        self.free[handle.slot as usize / WORD] |= 1 << (handle.slot as usize % WORD);
+        self.used -= 1;
         if self.is_empty() && self.slots.len() > SPARE_SLOTS {
             self.slots.clear();
-            self.free = 0;
+            self.free.clear();
+            self.cursor = 0;
             timers.set(now + GRACE, Timer::Shrink);
         }
     }
@@ -296,6 +323,7 @@ impl<C: Listed> Table<C> {
     pub fn shrink(&mut self) {
         if self.is_empty() {
             self.slots.shrink_to_fit();
+            self.free.shrink_to_fit();
         }
     }
 
@@ -328,13 +356,22 @@ impl<C: Listed> Table<C> {
     /// Prefetches that connection. It reads only what [leads](Self::prefetch_entry) there.
     #[inline(always)]
     pub fn prefetch_peer(&self, peer: EndpointId) {
-        self.prefetch_slot(self.sole.get(peer.0).map_or(self.free, |slot| slot.get() - 1));
+        self.sole.get(peer.0).inspect(|slot| self.prefetch_slot(slot.get() - 1));
     }
 
     /// Prefetches the slot that a connection is in, or was.
     #[inline(always)]
     pub fn prefetch(&self, handle: Handle) {
         self.prefetch_slot(handle.slot);
+    }
+
+    /// The same for only so many of its first bytes.
+    #[inline(always)]
+    pub fn prefetch_part<const BYTES: usize>(&self, handle: Handle) {
+        if let Some(slot) = self.slots.get(handle.slot as usize) {
+            let offsets = (0..size_of::<Handle>() + BYTES).step_by(align_of::<Slot<C>>());
+            offsets.for_each(|offset| prefetch_at(std::ptr::from_ref(slot).wrapping_byte_add(offset)));
+        }
     }
 
     #[inline(always)]

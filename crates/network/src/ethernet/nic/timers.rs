@@ -13,7 +13,7 @@ use super::table::Handle;
 
 /// How far a scan looks ahead: at least, and for each note that it reads.
 const LEAST_REACH: Time = Time::from_ns(4000);
-const REACH_PER_NOTE: Time = Time::from_ns(8);
+const REACH_PER_NOTE: Time = Time::from_ns(16);
 /// A list may always keep room for so many.
 const SMALL: usize = 16;
 

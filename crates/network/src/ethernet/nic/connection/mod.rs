@@ -4,8 +4,10 @@ mod path;
 mod planes;
 mod timeouts;
 
+use std::mem::offset_of;
+
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, prefetch};
+use warpsim_model::{Impossible, Portable, Random, Time};
 
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
@@ -16,7 +18,7 @@ use super::idle::IdleConnections;
 use super::part::{Lane, Part};
 use super::plane_watch::PlaneWatch;
 use super::scoreboard::Scoreboard;
-use super::send_queue::SendQueue;
+use super::send_queue::{Packet, SendQueue};
 use super::table::Listed;
 use super::terms_cache::TermsCache;
 use crate::Network;
@@ -28,7 +30,7 @@ use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
 use crate::probe::readings::ConnectionReading;
 
-/// What every packet needs comes first.
+/// What [sending](Self::BYTES_FOR_SENDING) needs comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Connection {
@@ -49,6 +51,8 @@ pub struct Connection {
     reminders: u8,
     /// Unless it ends with its one message.
     lane: Option<Lane>,
+    /// The sequence number of the packet with which it got busy. Grants name it by that.
+    first: u32,
     /// When it last sent or heard anything.
     last_active: Time,
     /// When its last data packet left, if that was new and filled its largest window, or else [`Time::MAX`].
@@ -56,27 +60,23 @@ pub struct Connection {
     progress: Progress,
     /// What its congestion control last gave. While there is one, sending does not call that.
     window: Option<Window>,
-    /// The new packets before this one are [routine](Self::is_next_routine). All but a plain acknowledgement sets it back.
-    routine_until: u32,
     /// That of its profile.
     span: u32,
+    /// The total of its receiver's grants, as far as it has heard.
+    granted: u32,
+    pub timeout: Time,
     recovery: Recovery,
     pub queue: SendQueue,
     congestion: Congestion,
     /// The latest that it has seen.
     round_trip: Time,
     pub telemetry: Option<Box<HeldTelemetry>>,
-    pub timeout: Time,
     /// From its [terms](super::design::Terms), and when it took those. It knows nothing of outages to come, which a what-if may change.
     on_wires: Time,
     terms_taken: Time,
     /// When they last changed its profile.
     profile_taken: Time,
-    /// The total of its receiver's grants, as far as it has heard.
-    granted: u32,
-    /// The sequence number of the packet with which it got busy. Grants name it by that.
-    first: u32,
-    former_timeout: FormerTimeout,
+    former_timeout: Option<Box<FormerTimeout>>,
 }
 
 /// The timeout of the packets that left before a connection's path got longer.
@@ -92,12 +92,10 @@ struct FormerTimeout {
 pub struct Congestion {
     /// After a timeout, REPS tries no new entropies until then.
     frozen_until: Time,
-    /// For the first plane; and if it sprays, for each of the others.
+    /// Unless it sprays over several `planes`, which then have their own.
     entropies: Entropies,
-    other_planes: Box<[Entropies]>,
+    planes: Option<PlaneWatch>,
     control: ControlState,
-    /// If it sprays over several planes.
-    watch: Option<Box<PlaneWatch>>,
     /// That of its control.
     profile: ProfileId,
     way: Way,
@@ -109,16 +107,12 @@ impl Congestion {
     #[inline(always)]
     fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
         let entropies = || Entropies::new(&nic.design.load_balancing, nic.now);
-        let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
-        let other_planes =
-            if others > 0 { (0..others).map(|_| entropies()).collect() } else { Box::default() };
-        let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
+        let planes = (planes > 1 && nic.design.is_sprayed()).then(|| PlaneWatch::new(planes, entropies));
         Self {
             control: nic.design.profile(profile).control.start(nic.now),
-            entropies: entropies(),
-            other_planes,
+            entropies: if planes.is_some() { Entropies::Ecmp } else { entropies() },
+            planes,
             frozen_until: Time::ZERO,
-            watch,
             profile,
             way,
             knows_only_of_paths: false,
@@ -127,7 +121,7 @@ impl Congestion {
 
     #[inline(always)]
     fn entropies(&mut self, plane: usize) -> &mut Entropies {
-        plane.checked_sub(1).and_then(|other| self.other_planes.get_mut(other)).unwrap_or(&mut self.entropies)
+        self.planes.as_mut().map_or(&mut self.entropies, |planes| planes.entropies(plane))
     }
 }
 
@@ -179,6 +173,8 @@ impl Listed for Connection {
 }
 
 impl Connection {
+    pub const BYTES_FOR_SENDING: usize = offset_of!(Self, congestion) + offset_of!(Congestion, planes);
+
     /// For the first `part` that it is to carry, in a `class`.
     #[inline(always)]
     pub fn new(
@@ -221,13 +217,12 @@ impl Connection {
             telemetry: None,
             granted: 0,
             timeout: terms.timeout,
-            former_timeout: FormerTimeout::default(),
+            former_timeout: None,
             on_wires: terms.on_wires,
             terms_taken: nic.now,
             profile_taken: nic.now,
             queue: SendQueue::new(part),
             progress: Progress::default(),
-            routine_until: 0,
             span: design.profile(terms.profile).span,
             window: control.window(&congestion.control),
             recovery: match design.is_selective {
@@ -304,9 +299,7 @@ impl Connection {
         if let Recovery::Selective(board) = &self.recovery {
             board.prefetch(&self.progress, answered);
         }
-        if !self.congestion.other_planes.is_empty() {
-            prefetch(&self.congestion.other_planes);
-        }
+        self.congestion.planes.as_ref().inspect(|planes| planes.prefetch());
     }
 
     /// For a probe.
@@ -331,15 +324,10 @@ impl Connection {
         }
     }
 
-    /// Whether its next packet is *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
+    /// How many of its next packets are *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
     /// more memory and no timer, and leaves room for another. So sending it takes no decisions.
     #[inline(always)]
-    pub fn is_next_routine(&mut self) -> bool {
-        self.progress.next < self.routine_until || self.count_routine_packets() > 0
-    }
-
-    #[inline(always)]
-    fn count_routine_packets(&mut self) -> u32 {
+    pub fn routine_packets(&self) -> u32 {
         let Progress { unacknowledged, next, .. } = self.progress;
         let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {
             return 0;
@@ -348,17 +336,45 @@ impl Connection {
             Recovery::Selective(board) => board.capacity().min(self.span - 1),
             Recovery::GoBackN(_) => self.span - 1,
         };
-        let count = window
-            .spare_packets(self.progress.in_flight(), self.queue.full_bytes())
-            .min(self.queue.inner_packets_from(next))
-            .min(most_outstanding.saturating_sub(next - unacknowledged));
-        self.routine_until = next + count;
-        count
+        let most =
+            self.queue.inner_packets_from(next).min(most_outstanding.saturating_sub(next - unacknowledged));
+        if most == 0 {
+            0
+        } else {
+            most.min(window.spare_packets(self.progress.in_flight(), self.queue.full_bytes()))
+        }
+    }
+
+    /// Takes its next few packets, which are [routine](Self::routine_packets), and leave into a `plane` at these `starts`.
+    #[inline(always)]
+    pub fn send_routine(
+        &mut self,
+        (plane, starts): (usize, &[Time]),
+        header: u32,
+        random: &mut Random,
+        nic: NicContext,
+        mut send: impl FnMut(Frame),
+    ) {
+        let Some(&last) = starts.last() else { return };
+        let Packet { sequence, bytes, .. } = self.queue.inner_packet(self.progress.next);
+        match &mut self.recovery {
+            Recovery::Selective(board) => board.send_new(&mut self.progress, starts),
+            Recovery::GoBackN(state) => starts
+                .iter()
+                .for_each(|&start| _ = state.send(&mut self.progress, start, nic.design.watch_after)),
+        }
+        self.progress.sent_bytes += starts.len() as u64 * u64::from(bytes);
+        (self.last_active, self.requests, self.filled_window_at) = (last, 0, Time::MAX);
+        for (sequence, &now) in (sequence..).zip(starts) {
+            let mut frame = self.frame(Kind::Data, sequence, plane, random, NicContext { now, ..nic });
+            frame.set_data(self.class, bytes - header, now);
+            send(frame);
+        }
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
     #[inline(always)]
-    pub fn send<const IS_ROUTINE: bool>(
+    pub fn send(
         &mut self,
         (plane, start): (usize, Time),
         header: u32,
@@ -366,14 +382,10 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let Progress { next: number, unacknowledged, .. } = self.progress;
-        let packet = if IS_ROUTINE { self.queue.inner_packet(number) } else { self.queue.packet(number) };
-        let is_new = IS_ROUTINE || !self.is_retransmitting();
-        let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= self.span);
+        let packet = self.queue.packet(number);
+        let is_new = !self.is_retransmitting();
+        let is_at_limit = packet.is_last || number + 1 - unacknowledged >= self.span;
         let is_watched = match &mut self.recovery {
-            Recovery::Selective(board) if IS_ROUTINE => {
-                board.send_new(&mut self.progress, start);
-                false
-            }
             Recovery::Selective(board) => {
                 board.send(&mut self.progress, start);
                 false
@@ -382,7 +394,6 @@ impl Connection {
         };
         self.progress.sent_bytes += u64::from(packet.bytes);
         let (asks, is_at_largest_window, target) = match self.window {
-            _ if IS_ROUTINE => (false, false, 0),
             Some(window) => {
                 let view = self.view(nic);
                 (window.is_full(packet.bytes, &view), window.is_at_largest(&view), 0)
@@ -455,7 +466,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether it has a window and a timer, and has yet to send the last packet of its oldest part. No [routine](Self::is_next_routine)
+    /// Whether it has a window and a timer, and has yet to send the last packet of its oldest part. No [routine](Self::routine_packets)
     /// packet changes that, and an acknowledgement then calls for no action.
     #[inline(always)]
     pub fn is_in_mid_message(&self) -> bool {
@@ -496,7 +507,7 @@ impl Connection {
             Recovery::GoBackN(state) => state.on_ack((ack, packet), progress, queue, now)?,
         };
         self.echo(ack, ack.has(Flag::Marked), feedback.round_trip, nic);
-        if let (Some(watch), Some(round_trip)) = (&mut self.congestion.watch, feedback.round_trip) {
+        if let (Some(watch), Some(round_trip)) = (&mut self.congestion.planes, feedback.round_trip) {
             watch.note_carried(ack.input.index(), now - round_trip);
         }
         self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
@@ -510,10 +521,7 @@ impl Connection {
             *time += self.head_start_of(packet, nic);
         }
         let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
-        let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
-        if window != self.window {
-            (self.window, self.routine_until) = (window, 0);
-        }
+        self.window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if self.telemetry.is_some() {
             self.read_telemetry(*ack, packet, nic);
         }
@@ -527,7 +535,6 @@ impl Connection {
         if let Some(path) = path.filter(|_| !ack.has(Flag::Retransmitted) && !ack.has(Flag::Probe)) {
             let view = self.view(nic);
             self.window = self.control(nic).on_telemetry(&mut self.congestion.control, &path, &view);
-            self.routine_until = 0;
         }
     }
 
@@ -545,7 +552,6 @@ impl Connection {
         let view = self.view(nic);
         self.window =
             self.control(nic).on_nack(&mut self.congestion.control, bytes as u32, round_trip, &view);
-        self.routine_until = 0;
     }
 
     /// Takes the negative acknowledgement of a `packet`.
@@ -562,7 +568,7 @@ impl Connection {
         // Going back can make up for all that a dead plane loses, and then no timeout comes.
         if !nic.design.is_selective
             && (now - self.profile_taken).0 > self.timeout.0 / 2
-            && let Some(watch) = &mut self.congestion.watch
+            && let Some(watch) = &mut self.congestion.planes
         {
             watch.on_loss(now, now, self.timeout);
         }
@@ -582,7 +588,7 @@ impl Connection {
 
     #[inline(always)]
     fn note_answer(&mut self, answer: &Frame, nic: NicContext) -> Time {
-        if let Some(watch) = &mut self.congestion.watch {
+        if let Some(watch) = &mut self.congestion.planes {
             watch.hear(answer.input.index(), nic.now);
         }
         (self.probes, self.reminders, self.last_active, self.has_news) = (0, 0, nic.now, true);
@@ -606,3 +612,4 @@ impl Connection {
         (since != Time::MAX).then(|| self.round_trip.max(now.saturating_sub(since)))
     }
 }
+const _: () = assert!(size_of::<Connection>() <= 504, "with its serial, it fills eight cache lines");

@@ -61,7 +61,7 @@ impl Connection {
         }
         self.change_timeout(&terms, network.routing.detours.last_change(now));
         (self.on_wires, self.terms_taken) = (terms.on_wires, now);
-        (self.span, self.routine_until) = (design.profile(terms.profile).span, 0);
+        self.span = design.profile(terms.profile).span;
     }
 
     /// The round trip that has just ended, unless it began on a path of another length.

@@ -24,16 +24,16 @@ impl Connection {
 
     #[inline]
     pub fn has_silent_planes(&self) -> bool {
-        self.congestion.watch.as_ref().is_some_and(|watch| watch.has_silent_planes())
+        self.congestion.planes.as_ref().is_some_and(|watch| watch.has_silent_planes())
     }
 
     pub fn avoids(&self, plane: usize) -> bool {
-        self.congestion.watch.as_ref().is_some_and(|watch| watch.avoids(plane))
+        self.congestion.planes.as_ref().is_some_and(|watch| watch.avoids(plane))
     }
 
     /// A request for an acknowledgement, for each silent plane that is due one.
     pub fn probe_planes(&mut self, random: &mut Random, nic: NicContext) -> Vec<(Frame, PortId)> {
-        let due = self.congestion.watch.as_mut().map(|watch| watch.take_due(nic.now, self.timeout));
+        let due = self.congestion.planes.as_mut().map(|watch| watch.take_due(nic.now, self.timeout));
         let probe = |plane: usize| (self.request_for_ack(plane, random, nic), PortId(plane as u16));
         due.into_iter().flatten().map(probe).collect()
     }

@@ -8,6 +8,7 @@ use crate::ethernet::frame::{Flag, Frame, Kind, Loss};
 use crate::ethernet::nic::design::Terms;
 use crate::ethernet::nic::feedback::Progress;
 use crate::ethernet::nic::go_back_n::GoBackN;
+use crate::ethernet::nic::plane_watch::PlaneWatch;
 use crate::scenario::keys::LONGEST_DELAY;
 
 /// As in uet-htsim, a connection that has stopped asking relies on grants that nobody has asked for. But those come last, and
@@ -54,17 +55,21 @@ impl Connection {
         if terms.timeout != self.timeout {
             let by_detour = terms.slowest_round_trip + Time(terms.slowest_round_trip.0 / 4);
             let length = self.timeout_of(since.saturating_sub(Time(1))).max(by_detour).min(terms.timeout);
-            (self.former_timeout, self.timeout) = (FormerTimeout { until: since, length }, terms.timeout);
+            (self.former_timeout, self.timeout) =
+                (Some(Box::new(FormerTimeout { until: since, length })), terms.timeout);
         }
     }
 
     fn timeout_of(&self, sent: Time) -> Time {
-        if sent < self.former_timeout.until { self.former_timeout.length } else { self.timeout }
+        self.former_timeout
+            .as_ref()
+            .filter(|former| sent < former.until)
+            .map_or(self.timeout, |former| former.length)
     }
 
     /// The last time at which a packet can have left that is overdue `now`.
     fn cutoff(&self, now: Time) -> Time {
-        let FormerTimeout { until, length } = self.former_timeout;
+        let FormerTimeout { until, length } = self.former_timeout.as_deref().copied().unwrap_or_default();
         now.saturating_sub(length).min(until.saturating_sub(Time(1))).max(now.saturating_sub(self.timeout))
     }
 
@@ -116,7 +121,6 @@ impl Connection {
         nic: NicContext,
     ) -> Result<Expiry, Impossible> {
         let NicContext { design, now, .. } = nic;
-        self.routine_until = 0;
         if self.deadline().is_none_or(|deadline| deadline > now) {
             return Ok(self.remind(plane, random, nic).map_or(Expiry::Nothing, Expiry::Request));
         }
@@ -130,7 +134,7 @@ impl Connection {
         if overdue.bytes > 0 {
             self.window = self.control(nic).on_timeout(&mut self.congestion.control, overdue.bytes, &view);
             self.congestion.frozen_until = now + design.freeze;
-            if let Some(watch) = &mut self.congestion.watch {
+            if let Some(watch) = &mut self.congestion.planes {
                 watch.on_loss(cutoff, now, self.timeout);
             }
         } else {
@@ -144,8 +148,12 @@ impl Connection {
         }
         let is_repeated = overdue.timeouts.max(self.probes) > 1;
         if overdue.bytes > 0 || is_repeated {
-            let all =
-                std::iter::once(&mut self.congestion.entropies).chain(&mut self.congestion.other_planes);
+            let all = self
+                .congestion
+                .planes
+                .iter_mut()
+                .flat_map(PlaneWatch::all_entropies)
+                .chain([&mut self.congestion.entropies]);
             all.for_each(|entropies| entropies.on_timeout(&design.load_balancing, is_repeated, now));
         }
         if !design.is_selective || self.may_send(nic).is_some() {
