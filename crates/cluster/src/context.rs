@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,8 @@ pub(crate) struct Context {
     pub shared: Option<Store>,
     pub all_runs: Option<SharedStore>,
     pub store_health: StoreHealth,
+    /// See [`Node::crowding`](warpsim_recovery::Node::crowding).
+    pub crowding: AtomicU32,
     pub hangs: Hangs,
     pub scrub: Scrub,
     /// A lone host has none.
@@ -180,6 +182,10 @@ impl Context {
             .await
             .map_err(|lost| self.raise(Event::Fatal(Error::of_lost_folder(lost))))
             .is_ok()
+    }
+
+    pub fn unreachable_holders(&self) -> MutexGuard<'_, BTreeSet<HostId>> {
+        self.unreachable_holders.lock().expect("nothing panics while it is locked")
     }
 
     /// A write that fails stops this host, unless its folder was merely wiped under it.

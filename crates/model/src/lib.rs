@@ -122,7 +122,6 @@ pub mod expectation;
 mod impossible;
 #[doc(hidden)]
 pub mod kernel;
-mod layers;
 mod model;
 mod output;
 mod packed;
@@ -132,6 +131,7 @@ mod random;
 mod rows;
 mod scenario;
 mod schema;
+mod screening;
 mod snapshot;
 mod statistics;
 mod table;
@@ -146,7 +146,6 @@ pub use design::{Design, ModelUser};
 use event::{Envelope, Key};
 pub use event::{Event, LpId};
 pub use impossible::Impossible;
-pub use layers::{Layers, Passage};
 pub use model::{Model, Segment};
 pub use output::{Output, Summary};
 pub use packed::Packed;
@@ -156,6 +155,7 @@ pub use random::{Random, mix};
 use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, TextPieces, Warning};
 pub use schema::schema_of;
+pub use screening::{Estimator, Screening};
 pub use snapshot::in_bulk;
 pub use statistics::{
     Convert, Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, SeriesTable, SeriesTotal,

@@ -9,13 +9,13 @@ use warpsim_model::{Bytes, Portable, Time};
 
 use super::axes;
 use super::in_network;
+use super::library::gpu::Gpu;
 use super::part::Part;
 use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
 use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
 use super::phase::{Exchange, Phase};
 use super::rail_trees::RailTrees;
-use super::slices;
 use crate::host_costs::HostCosts;
 use crate::reduction::Portion;
 
@@ -443,12 +443,6 @@ impl Collective {
         of_phases.chain(self.rail_trees().into_iter().flat_map(|trees| trees.messages()))
     }
 
-    /// No message is smaller. A group that has fewer rings than planned may cut their shares into chunks of half the size.
-    pub fn smallest_message(&self) -> Bytes {
-        let whole = Bytes(self.messages().map(|(_, size, _)| size.0 / 2).min().unwrap_or(u64::MAX));
-        if self.is_sliced() { whole.min(slices::SMALLEST) } else { whole }
-    }
-
     /// Whether its messages go in [slices].
     pub fn is_sliced(&self) -> bool {
         self.algorithm == Algorithm::DoubleTree
@@ -465,6 +459,12 @@ impl Collective {
 
     pub fn block(&self) -> Bytes {
         Bytes(self.vector.0.div_ceil(self.ranks.into()))
+    }
+
+    /// How long after a rank's start its first messages leave.
+    pub fn lead(&self, costs: &HostCosts, library: Option<&Gpu>) -> Time {
+        let launch = library.filter(|_| self.ranks > 1).map_or(Time::ZERO, |library| library.lead(self));
+        self.preparation(costs).saturating_add(launch)
     }
 
     /// How long a rank takes to get its temporary buffer and to copy its data into place, as the usual MPI
