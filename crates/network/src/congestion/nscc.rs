@@ -259,7 +259,7 @@ impl Control for Nscc {
             delay = (round_trip - window.base).0 as i64 as f64;
             // A long delay with no mark comes from a queue that has drained since.
             let is_past = !ack.is_marked && delay > self.target;
-            self.average_in(window, if is_past { window.base.0 as f64 / 4.0 } else { delay });
+            self.average_in(window, if is_past { window.base.0 as i64 as f64 / 4.0 } else { delay });
         }
         let bytes = ack.bytes as u32;
         window.unsettled = window.unsettled.saturating_add(bytes);

@@ -260,24 +260,33 @@ impl Frame {
             && self.payload() == full
     }
 
-    /// A [routine](Self::is_routine) one, in a form from which the compiler can tell that.
+    /// What makes a copy of a routine packet's header into that of the one with a `sequence` number.
     #[inline(always)]
-    pub fn without_flags(&self) -> Self {
-        Self { source_and_kind: self.source().0, destination_and_flags: self.destination().0, ..*self }
+    pub fn stamp(sequence: u32, entropy: u16, sent: Time) -> impl FnOnce(&mut Header) {
+        move |header| {
+            let mut write = |offset: usize, bytes: &[u8]| {
+                header.as_mut_bytes()[offset..][..bytes.len()].copy_from_slice(bytes)
+            };
+            write(offset_of!(Self, time_or_map), sent.0.as_bytes());
+            write(offset_of!(Self, sequence), sequence.as_bytes());
+            write(offset_of!(Self, entropy), entropy.as_bytes());
+        }
     }
 
-    /// Whether it is an acknowledgement that has taken a shortest path between these ends.
+    /// The *plain* acknowledgement of a routine packet: all up to that have come, and no other, with so many `bytes` in all.
     #[inline(always)]
-    pub fn is_ack_between(&self, [source, destination]: [EndpointId; 2]) -> bool {
-        self.source_and_kind == source.0 | (Kind::Ack as u32) << ID_BITS && self.destination() == destination
+    pub fn plain_ack(&self, bytes: u32) -> Self {
+        let back = Self::new(Kind::Ack, [self.destination(), self.source()], self.sequence, self.entropy);
+        Self { payload_or_offset: 1, running_total: bytes, ..back }
     }
 
-    /// Such a one if it has no flag and tells of no gap, in a form from which the compiler can tell that.
+    /// Whether it is such a one, and has taken a shortest path to this `destination`.
     #[inline(always)]
-    pub fn as_plain_ack(&self) -> Option<Self> {
-        let is_plain =
-            self.destination_and_flags <= ID_MASK && self.map() == 0 && self.payload_or_offset == 1;
-        is_plain.then(|| Self { time_or_map: 0, payload_or_offset: 1, ..self.without_flags() })
+    pub fn is_plain_ack_for(&self, destination: EndpointId) -> bool {
+        self.source_and_kind >> ID_BITS == Kind::Ack as u32
+            && self.destination_and_flags == destination.0
+            && self.map() == 0
+            && self.payload_or_offset == 1
     }
 
     /// Whether it goes from a connection's receiver back to its sender.

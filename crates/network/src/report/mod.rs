@@ -142,11 +142,10 @@ pub enum Observation {
     DeliveredMany(Deliveries),
     /// That of one of those, if its message was created in the measuring window.
     Latency(Time),
-    /// Those of several, which lie between two earlier ones that are [alike](warpsim_model::Distribution::are_alike).
+    /// Those of several, which are [alike](warpsim_model::Distribution::are_alike).
     Latencies {
-        extremes: [Time; 2],
-        packets: u32,
-        sum: u64,
+        least: Time,
+        of: Deliveries,
     },
     Dropped(Time),
     /// That is settled `now`, and happens at a later `time`.
@@ -179,7 +178,6 @@ pub enum Observation {
     Duplicate,
     /// It arrived ahead of an earlier one.
     Reordered,
-    ReorderedMany(u32),
     Probed(Sample),
     /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
     ChannelsNeeded(u16),
@@ -275,31 +273,29 @@ pub struct Deliveries {
     pub packets: u32,
     hops: u64,
     latency_sum: u64,
-    latency_max: u64,
+    pub latency_max: u64,
     last: Time,
 }
 
 impl Deliveries {
     #[inline(always)]
-    pub fn add(&mut self, Delivery { time, latency, hops, .. }: Delivery) {
-        self.add_many(1, time, 0, hops.into());
-        self.add_latency(latency);
+    pub fn add(&mut self, last: Time, latency: Time, hops: u16) {
+        self.merge(Self {
+            packets: 1,
+            hops: hops.into(),
+            latency_sum: latency.0,
+            latency_max: latency.0,
+            last,
+        });
     }
 
-    /// Adds so many `packets` with so many `hops` in all, and the `sum` of those of their latencies that are no new greatest.
     #[inline(always)]
-    pub fn add_many(&mut self, packets: u32, last: Time, sum: u64, hops: u64) {
-        self.packets += packets;
-        self.hops += hops;
-        self.latency_sum += sum;
-        self.last = self.last.max(last);
-    }
-
-    /// Adds any other latency of those.
-    #[inline(always)]
-    pub fn add_latency(&mut self, latency: Time) {
-        self.latency_sum += latency.0;
-        self.latency_max = self.latency_max.max(latency.0);
+    pub fn merge(&mut self, other: Self) {
+        self.packets += other.packets;
+        self.hops += other.hops;
+        self.latency_sum += other.latency_sum;
+        self.latency_max = self.latency_max.max(other.latency_max);
+        self.last = self.last.max(other.last);
     }
 }
 

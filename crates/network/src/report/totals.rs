@@ -131,7 +131,7 @@ impl Tally {
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
         let Delivery { latency, payload, leg, measured, .. } = delivery;
         let mut alone = Deliveries::default();
-        alone.add(delivery);
+        alone.add(delivery.time, latency, delivery.hops);
         if let Some(start) = self.deliver_many(alone, payload, network) {
             self.arrive_at_edge(Arrival::of(delivery, network), start, network);
         }
@@ -210,10 +210,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
-        Observation::Latencies { extremes, packets, sum } => {
-            totals.packet_latency.record_alike(extremes.map(|time| time.0), packets.into(), sum.into())
-        }
-        Observation::ReorderedMany(packets) => totals.reordered += packets.into(),
+        Observation::Latencies { least, of } => totals.packet_latency.record_alike(
+            [least.0, of.latency_max],
+            of.packets.into(),
+            of.latency_sum.into(),
+        ),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),

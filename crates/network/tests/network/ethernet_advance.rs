@@ -5,7 +5,7 @@ use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::sequential::Sequential;
 use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Tuning, Worker};
-use warpsim_model::Time;
+use warpsim_model::{LpId, Model, Time};
 use warpsim_network::EitherModel;
 
 use crate::study::Study;
@@ -40,7 +40,9 @@ fn assert_states_are_the_references(study: &Study, splits_calls: bool) {
         reference.run(time, u64::MAX).unwrap();
         let resumed = Sequential::resume(model, &checkpoint).unwrap();
         assert_eq!(resumed.totals(), reference.totals(), "at {time}, in\n{study}");
-        assert!(resumed.fingerprints() == reference.fingerprints(), "at {time}, in\n{study}");
+        let differing =
+            resumed.fingerprints().into_iter().zip(reference.fingerprints()).position(|(a, b)| a != b);
+        assert_eq!(differing.map(|lp| model.name(LpId(lp as u32))), None, "at {time}, in\n{study}");
     }
 }
 
@@ -56,6 +58,9 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         "links.bandwidth = { endpoint = '100Gbps', global = '250Gbps' }",
         "hello = { every = '9us', dead_after = 2 }\nfaults = [{ kind = 'link-down', at = '30us', random = 2 }]",
         "traffic = [{ kind = 'shift', by = 16, size = '2400kB', messages = 1, arrivals = 'together' }]",
+        "traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '38MB' }]",
+        "traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '9MB' }]\ntransport = { ack_every = '3kB', load_balancing = 'oblivious' }",
+        "traffic = [{ kind = 'shift', by = 1, endpoints.count = 3, size = '60kB', messages = 30, load = 0.9 }]\ntransport.window = '25kB'",
         "traffic = [{ kind = 'uniform', size = '200001B', messages = 20, load = 0.9 }]",
         "traffic = [{ kind = 'uniform', size = '12kB', messages = 50, load = 0.2 }]",
         "topology.planes = 2\ntraffic = [{ kind = 'uniform', size = '120kB', messages = 40, load = 0.9 }]",

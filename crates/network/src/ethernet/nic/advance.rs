@@ -52,7 +52,7 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         self.prefetch_for_timers(through);
         while !cx.is_interrupted() {
-            self.advance_steadily(frames, through, counter, network, cx)?;
+            self.advance_steadily(frames, through, counter, network, cx);
             let due = self.sender.wake_at.min(self.sender.timers.alarm());
             if due <= frames.peek_time().unwrap_or(through) {
                 cx.set_time(due);

@@ -71,6 +71,7 @@ impl Entropies {
         if let Self::Ecmp = self { 0 } else { self.next_by_other_rule((rule, count), now, random) }
     }
 
+    #[cold]
     #[inline(never)]
     fn next_by_other_rule(
         &mut self,

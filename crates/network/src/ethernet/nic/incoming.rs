@@ -1,7 +1,7 @@
 //! A busy connection at its receiver, and the answers that its packets draw.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Header, Portable, Time};
 
 use super::design::{NicDesign, ProfileId};
 use super::pacer::ConnectionId;
@@ -35,7 +35,7 @@ pub struct Incoming {
     bytes: u32,
     unacknowledged: u32,
     pub received: PacketSet,
-    /// It means nothing while all that has come is acknowledged.
+    /// It is blank while all that has come is acknowledged.
     held: HeldAck,
     /// Its source, and the sequence numbers of its first packet here and at its sender.
     source: EndpointId,
@@ -47,6 +47,23 @@ pub struct Incoming {
     terms: Option<(ProfileId, Time)>,
     /// From the first that has not come on.
     pub parts: PartQueue<Expected>,
+}
+
+/// The full packets that a receiver expects next.
+#[derive(Clone, Copy)]
+pub struct Expectation {
+    pub source: EndpointId,
+    /// Of the first; and all that it has had before that.
+    pub sequence: u32,
+    pub bytes: u32,
+    /// After how many it sends its next acknowledgement, and each further one.
+    pub until_ack: u32,
+    pub ack_every: u32,
+}
+
+impl Expectation {
+    pub const NOTHING: Self =
+        Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, until_ack: 1, ack_every: 1 };
 }
 
 /// What a receiver notes of a part.
@@ -228,30 +245,46 @@ impl Incoming {
         (reception, answer)
     }
 
-    /// Whether it can take [routine](Self::receive_routine) packets.
+    /// What comes next in a [steady](super::steady) stretch, if it is in one.
     #[inline(always)]
-    pub fn is_in_mid_message(&self) -> bool {
-        // After a part's last packet a gap is noted, so no other completes that.
-        self.has_timer && !self.has_noted_gap
+    pub fn expectation(&self, design: &NicDesign) -> Option<Expectation> {
+        let (next, ack_every) = (self.received.cumulative, design.packets_per_ack);
+        (self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && self.recent.has_number(next))
+            .then(|| Expectation {
+                source: self.source,
+                sequence: self.recent.first + (next - self.recent.start),
+                bytes: self.bytes,
+                until_ack: design
+                    .ack_every
+                    .saturating_sub(self.unacknowledged)
+                    .div_ceil(design.full_bytes)
+                    .max(1),
+                ack_every,
+            })
     }
 
-    /// As [`Self::receive`], for a [routine](Frame::is_routine) packet of so many `bytes`, if that is new and of the recent part.
-    /// Returns its number, and whether it draws an acknowledgement.
+    /// As [`Self::receive`] and [`Self::answer`], for some `packets` of so many `bytes` each that have come as `expected`.
     #[inline(always)]
-    pub fn receive_routine(
-        &mut self,
-        frame: &Frame,
-        bytes: u32,
-        now: Time,
-        design: &NicDesign,
-    ) -> Option<(u32, bool)> {
-        let packet = self.recent.number_of(frame.sequence).filter(|&packet| self.received.insert(packet))?;
-        self.count(bytes, now);
-        let is_due = self.unacknowledged >= design.ack_every;
-        if !is_due {
-            self.hold(frame, packet, now);
+    pub fn receive_expected(&mut self, packets: &[(Time, &Header)], expected: &Expectation, bytes: u32) {
+        let count = packets.len() as u32;
+        let mut held = count;
+        if let Some(later) = count.checked_sub(expected.until_ack) {
+            held = later % expected.ack_every;
+            self.bytes = self.bytes.wrapping_add((count - held) * bytes);
+            self.note_acknowledgement();
         }
-        Some((packet, is_due))
+        self.received.cumulative += count;
+        if let (&[(first, _), ..], Some(&(latest, header))) =
+            (&packets[(count - held) as usize..], packets.last())
+        {
+            self.count(held * bytes, first);
+            self.hold(&Frame::read(0, header), self.received.cumulative - 1, latest);
+        }
+    }
+
+    #[inline(always)]
+    fn note_acknowledgement(&mut self) {
+        (self.unacknowledged, self.held) = Default::default();
     }
 
     #[inline(always)]
@@ -274,7 +307,7 @@ impl Incoming {
         let mut answer = blank_answer(frame, kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
         if kind == Kind::Ack {
-            self.unacknowledged = 0;
+            self.note_acknowledgement();
             if design.is_selective {
                 let map = self.received.has_gaps().then(|| self.received.map(answer.map_start(packet)));
                 answer.set_map(map.unwrap_or(0));

@@ -179,14 +179,8 @@ impl<L: LinkLayer> Sender<L> {
         if connection.routine_packets() == 0 {
             return false;
         }
-        connection.send_routine(
-            (plane, &[nic.now]),
-            network.transport.header,
-            &mut self.random,
-            nic,
-            #[inline(always)]
-            |frame| self.link.send_data((plane, port), &frame, network, cx),
-        );
+        let frame = connection.send_routine(plane, network.transport.header, &mut self.random, nic);
+        self.link.send_data((plane, port), &frame, network, cx);
         counter.count_sent(network, cx);
         self.note_sent((plane, nic.now), shape, network);
         self.rotate(queue);

@@ -162,17 +162,39 @@ impl Scoreboard {
         if progress.unsent - progress.unacknowledged == self.capacity() {
             self.grow(progress);
         }
-        self.send_new(progress, &[now]);
+        self.send_new(progress, now);
     }
 
-    /// The same for new packets whose records fit, and that leave at these `starts`.
+    /// The same for a new packet whose record fits.
     #[inline(always)]
-    pub fn send_new(&mut self, progress: &mut Progress, starts: &[Time]) {
-        let (ring, first) = (self.ring_mut(), progress.next as usize);
-        let mask = ring.len() - 1;
-        (first..).zip(starts).for_each(|(packet, &start)| ring[packet & mask] = Record::new(start, 1));
-        progress.next += starts.len() as u32;
-        progress.unsent = progress.next;
+    pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
+        self.noting_new()(progress.next, now);
+        (progress.next, progress.unsent) = (progress.next + 1, progress.next + 1);
+    }
+
+    /// What makes the record of such a packet.
+    #[inline(always)]
+    pub fn noting_new(&mut self) -> impl FnMut(u32, Time) {
+        let ring = self.ring_mut();
+        let mask = ring.len().checked_sub(1).expect("a ring has room");
+        move |packet, now| ring[packet as usize & mask] = Record::new(now, 1)
+    }
+
+    #[inline(always)]
+    pub fn has_gaps(&self) -> bool {
+        self.arrived.has_gaps()
+    }
+
+    /// When an unacknowledged packet left, unless it has been lost.
+    #[inline(always)]
+    pub fn first_copy_sent(&self, packet: u32, now: Time) -> Option<Time> {
+        let record = *self.record(packet);
+        (record.0 & (Record::LOST | Record::MANY) == 1).then(|| record.sent(now))
+    }
+
+    #[inline(always)]
+    pub fn acknowledge_before(&mut self, packet: u32) {
+        self.arrived.insert_before(packet);
     }
 
     #[cold]

@@ -1,22 +1,43 @@
-//! For speed only: taking a NIC through a *steady* stretch, in the middle of one long message each way. Most of a training step's
-//! packets are in one.
+//! For speed only: taking a NIC through a *steady* stretch, in the middle of one long message each way, with all in order. Most of a
+//! training step's packets are in one.
 //!
-//! Nothing is then to be decided but when each frame leaves. So the NIC's connections take their own steps, while all that is
-//! round them is looked up once: the link, the turn, the timers and the statistics. The first thing that needs any other decision
-//! ends the stretch. The handler takes no stretches, so the reference checks them.
+//! Nothing is then to be decided but when each frame leaves. A first pass checks the frames, and picks out the few that draw or
+//! are an acknowledgement. A second sends, from one of those to the next. The receiver is brought up to date once, at the end.
+//! The first thing that needs any other decision ends the stretch. The handler takes no stretches, so the reference checks them.
 
-use warpsim_model::{Header, Impossible, Outlet, Packets, Random, Time};
+use warpsim_model::{Header, Outlet, Packets, Random, Time};
 
-use super::connection::{Connection, NicContext};
-use super::counter::{Stretch, Summing};
+use super::connection::{Connection, NicContext, SteadyLink};
+use super::counter::{LONGEST_LATENCY, Summing};
 use super::endpoint::Endpoint;
-use super::incoming::Incoming;
+use super::incoming::Expectation;
 use super::table::Listed;
 use crate::Network;
-use crate::ethernet::frame::{Frame, Kind};
+use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
 use crate::ethernet::transit::UsualTransits;
 use crate::ethernet::{Context, Event};
+use crate::ids::EndpointId;
+
+/// A stretch has no more frames.
+const FRAMES: usize = 16;
+
+/// What the first pass has found.
+struct Survey<'a> {
+    /// The data packets.
+    packets: [(Time, &'a Header); FRAMES],
+    /// Those that draw an acknowledgement, and the acknowledgements. The last stop is the end.
+    stops: [Stop<'a>; FRAMES + 1],
+}
+
+#[derive(Clone, Copy)]
+struct Stop<'a> {
+    time: Time,
+    frame: Option<&'a Header>,
+    /// How many frames come before it, and how many of those are data.
+    frames: u32,
+    packets: u32,
+}
 
 impl Endpoint {
     /// Takes `frames` and sends packets for as long as it is steady, up to the time `through`.
@@ -28,196 +49,153 @@ impl Endpoint {
         counter: &mut Summing,
         network: &Network,
         cx: &mut Context,
-    ) -> Result<(), Impossible> {
+    ) {
         let (Self { sender, receiver, host, .. }, design) = (self, network.nic());
         let (flows, me) = (sender.ready.flows, sender.id);
         let ([port], true) = (&mut sender.ports[..], design.has_steady_stretches && flows <= 1) else {
-            return Ok(());
+            return;
         };
+        let is_receiving = !receiver.connections.is_empty();
+        let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation(design)?, it)));
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
-        let outgoing = outgoing.filter(|connection| connection.is_in_mid_message());
-        let incoming = receiver.connections.recent().filter(|connection| connection.is_in_mid_message());
+        let outgoing = outgoing.filter(|connection| connection.is_steady(through, network));
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
+        let is_steady = incoming.is_some() == is_receiving && (outgoing.is_some() || is_idle && is_receiving);
         let start = sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX));
-        if outgoing.is_none() && (!is_idle || incoming.is_none())
-            || start > through
-            || port.paused != 0
-            || port.fragile
-        {
-            return Ok(());
+        if !is_steady || start > through || port.paused != 0 || port.fragile {
+            return;
         }
         let (period, usual) = (counter.period_of(start, network, cx), port.usual(network));
         let through = through.min(sender.timers.alarm().min(period.end).saturating_sub(Time(1)));
-        let longest = usual.full.length.0 + Stretch::PACKETS as u64 * usual.ack.length.0;
-        let busy_until = port.free_at.max(through).saturating_add(Time(longest));
+        let busy_until =
+            port.free_at.max(through).saturating_add(usual.full.length + usual.ack.length * FRAMES as u64);
         if start < period.start || busy_until > network.recording.window.edge(port.edges_passed) {
-            return Ok(());
+            return;
         }
         let latest = busy_until.saturating_add(usual.full.flight.max(usual.ack.flight));
-        let Some(outlet) = cx.outlet(port.peer, port.peer_port.0, usual.least_flight, latest)
-        else {
-            return Ok(());
+        let Some(outlet) = &mut cx.outlet(port.peer, port.peer_port.0, usual.least_flight, latest) else {
+            return;
         };
-        let is_measured =
-            incoming.as_ref().is_some_and(|it| it.is_measured && network.recording.window.from() <= start);
-        let (nic, stretch) =
-            (NicContext { design, me, now: start, waiting_flows: flows }, &mut counter.stretch(is_measured));
+        let expected = incoming.as_ref().map_or(Expectation::NOTHING, |&(expected, _)| expected);
+        let survey = &mut Survey {
+            packets: [(Time::ZERO, &[0; _]); _],
+            stops: [Stop { time: Time::ZERO, frame: None, frames: 0, packets: 0 }; _],
+        };
+        survey.look_at(frames, through, &expected, (me, network));
+        let nic = NicContext { design, me, now: start, waiting_flows: flows };
         let link = (port, &mut sender.wake_at, usual, outlet);
-        let result =
-            run(outgoing, incoming, link, (frames, through), &mut sender.random, stretch, (nic, network));
-        host.bytes_received += u64::from(stretch.delivered) * u64::from(network.transport.mtu);
-        counter.count_stretch(stretch, is_measured, cx);
-        result
+        let (end, sent) =
+            send(outgoing, link, &survey.stops, expected.bytes, &mut sender.random, (&nic, network));
+        frames.skip_first(end.frames as usize);
+        let packets = &survey.packets[..end.packets as usize];
+        counter.count_sent_many(sent);
+        if let Some((_, connection)) = incoming.filter(|_| !packets.is_empty()) {
+            connection.receive_expected(packets, &expected, usual.full.bytes);
+            host.bytes_received += packets.len() as u64 * u64::from(network.transport.mtu);
+            let is_measured = connection.is_measured && network.recording.window.from() <= start;
+            counter.count_delivered_many(packets, is_measured, cx);
+        }
     }
 }
 
-#[inline(never)]
-fn run(
-    mut outgoing: Option<&mut Connection>,
-    mut incoming: Option<&mut Incoming>,
-    (port, wake_at, usual, mut outlet): (&mut Port, &mut Time, &UsualTransits, Outlet<Event>),
-    (frames, through): (&mut Packets, Time),
-    random: &mut Random,
-    stretch: &mut Stretch,
-    (nic, network): (NicContext, &Network),
-) -> Result<(), Impossible> {
-    let (UsualTransits { full, ack, .. }, mtu) = (usual, network.transport.mtu);
-    let mut link = Link {
-        free_at: port.free_at,
-        wake_at: *wake_at,
-        control_run: port.control_run,
-        booked: 0,
-        starts: [Time::ZERO; _],
-    };
-    let longest_control_run = if outgoing.is_some() { nic.design.control_weight } else { u32::MAX };
-    let (mut taken, mut acks) = (0, 0);
-    // Each turn ends with an acknowledgement that has come, since the packets that leave before that depend on no other frame.
-    let result = loop {
-        let routine = outgoing
-            .as_ref()
-            .map_or(0, |connection| connection.routine_packets() as usize)
-            .min(Stretch::PACKETS);
-        let other = loop {
-            let next = frames.get(taken).filter(|&(time, ..)| time <= through);
-            let is_through = link.book_through(next.map_or(through, |(time, ..)| time), routine, full.length);
-            let (Some((now, _, header)), true) = (next, is_through) else { break None };
-            let frame = Frame::read(0, header);
-            let Some(connection) =
-                incoming.as_deref_mut().filter(|it| frame.is_routine([it.peer(), nic.me], mtu))
-            else {
-                break Some((now, header));
-            };
-            let latency = now - frame.sent();
-            if !stretch.has_room_for(latency) || link.control_run >= longest_control_run {
-                break None;
+impl<'a> Survey<'a> {
+    #[inline(never)]
+    fn look_at(
+        &mut self,
+        frames: &Packets<'a>,
+        through: Time,
+        expected: &Expectation,
+        (me, network): (EndpointId, &Network),
+    ) {
+        let (mut packets, mut stops, mut due) = (0, 0, expected.until_ack);
+        let mut all = frames.iter().zip(0..);
+        let (time, frames) = loop {
+            let Some(((time, _, header), nth)) = all.next() else { break (through, frames.len() as u32) };
+            if time > through || nth >= FRAMES as u32 {
+                break (time.min(through), nth);
             }
-            let Some((packet, is_due)) = connection.receive_routine(&frame, full.bytes, now, nic.design)
-            else {
-                break None;
-            };
-            stretch.add(now, latency, frame.hops(), packet > connection.received.cumulative);
-            if is_due {
-                let answer = connection.answer(&frame.without_flags(), packet, Kind::Ack, nic.design);
-                outlet.send(link.book_control(now, ack.length) + ack.flight, &answer.narrow(), |_| {});
-                acks += 1;
+            let (frame, stop) =
+                (Frame::read(0, header), Stop { time, frame: Some(header), frames: nth, packets });
+            if frame.is_routine([expected.source, me], network.transport.mtu) {
+                if frame.sequence != expected.sequence.wrapping_add(packets)
+                    || time - frame.sent() >= LONGEST_LATENCY
+                {
+                    break (time, nth);
+                }
+                self.packets[packets as usize % FRAMES] = (time, header);
+                packets += 1;
+                if packets != due {
+                    continue;
+                }
+                due += expected.ack_every;
+            } else if !frame.is_plain_ack_for(me) {
+                break (time, nth);
             }
-            taken += 1;
+            self.stops[stops % FRAMES] = stop;
+            stops += 1;
         };
-        let Some(connection) = outgoing.as_deref_mut() else { break Ok(()) };
-        if let starts @ &[.., last] = &link.starts[..std::mem::take(&mut link.booked)] {
-            send(connection, starts, (&mut outlet, full.flight), random, (&nic, network));
-            port.note_data(full.bytes, connection.class);
-            (port.data_gone_at, stretch.sent) = (last + full.length, stretch.sent + starts.len() as u32);
-        }
-        match other.map(|frame| take_ack(connection, frame, &nic, network)) {
-            Some(Ok(true)) => taken += 1,
-            Some(Err(impossible)) => break Err(impossible),
-            _ => break Ok(()),
-        }
-    };
-    port.bytes_sent += u64::from(stretch.sent) * u64::from(full.bytes) + acks * u64::from(ack.bytes);
-    (port.free_at, *wake_at, port.control_run) = (link.free_at, link.wake_at, link.control_run);
-    frames.skip_first(taken);
-    result
-}
-
-/// A NIC's link, as far as it changes with each frame.
-struct Link {
-    free_at: Time,
-    wake_at: Time,
-    control_run: u32,
-    /// When the data packets start that are booked and not yet made.
-    booked: usize,
-    starts: [Time; Stretch::PACKETS],
-}
-
-impl Link {
-    /// Books the data packets that start up to a time, but only the `most` in all. Says whether it has got `through` that.
-    #[inline(always)]
-    fn book_through(&mut self, through: Time, most: usize, length: Time) -> bool {
-        if self.wake_at <= through {
-            self.wake_at = self.wake_at.max(self.free_at);
-        }
-        while self.wake_at <= through {
-            if self.booked >= most {
-                return false;
-            }
-            self.starts[self.booked] = self.wake_at;
-            self.free_at = Time(self.wake_at.0 + length.0);
-            (self.wake_at, self.control_run, self.booked) = (self.free_at, 0, self.booked + 1);
-        }
-        true
-    }
-
-    /// Returns when it starts.
-    #[inline(always)]
-    fn book_control(&mut self, now: Time, length: Time) -> Time {
-        let start = self.free_at.max(now);
-        (self.free_at, self.control_run) = (Time(start.0 + length.0), self.control_run.saturating_add(1));
-        start
+        self.stops[stops] = Stop { time, frame: None, frames, packets };
     }
 }
 
+/// Sends up to each of the `stops`, and takes or sends its acknowledgement. Its receiver has had so many `bytes` before. Returns the first stop that it
+/// has not taken, and how many data packets it has sent.
 #[inline(never)]
-fn send(
-    connection: &mut Connection,
-    starts: &[Time],
-    (outlet, flight): (&mut Outlet<Event>, Time),
+fn send<'a>(
+    mut outgoing: Option<&mut Connection>,
+    (port, wake_at, usual, outlet): (&mut Port, &mut Time, &UsualTransits, &mut Outlet<Event>),
+    stops: &'a [Stop<'a>],
+    bytes: u32,
     random: &mut Random,
-    (&nic, network): (&NicContext, &Network),
-) {
-    let send = |frame: Frame| outlet.send(Time(frame.sent().0 + flight.0), &frame.narrow(), |_| {});
-    connection.send_routine((0, starts), network.transport.header, random, nic, send);
-}
-
-/// Takes a frame if it acknowledges a packet of this `connection`, and says whether it does. The same step is compiled twice. In one
-/// copy, all is known that a plain acknowledgement says.
-#[inline(never)]
-fn take_ack(
-    connection: &mut Connection,
-    (now, header): (Time, &Header),
-    nic: &NicContext,
-    network: &Network,
-) -> Result<bool, Impossible> {
-    let (ack, nic) = (Frame::read(0, header), NicContext { now, ..*nic });
-    let is_own = ack.is_ack_between([connection.peer(), nic.me]);
-    let Some(packet) = is_own.then(|| connection.queue.number_of(ack.sequence)).flatten() else {
-        return Ok(false);
+    (nic, network): (&NicContext, &Network),
+) -> (&'a Stop<'a>, u32) {
+    let UsualTransits { full, ack, .. } = usual;
+    let template = outgoing.as_ref().map_or([0; _], |it| it.routine_header(nic.me, network.transport.header));
+    let link = &mut SteadyLink { outlet, template, transit: *full, wake_at: *wake_at, allowed: 0, sent: 0 };
+    link.allowed = outgoing.as_ref().map_or(0, |connection| connection.routine_packets());
+    let mut acks = 0;
+    let mut is_taken = |stop: &Stop| {
+        if link.wake_at <= stop.time {
+            link.wake_at = link.wake_at.max(port.free_at);
+            let Some(connection) = outgoing.as_deref_mut() else { return false };
+            if connection.send_steadily(link, stop.time, random, nic) {
+                (port.free_at, port.data_gone_at, port.control_run) = (link.wake_at, link.wake_at, 0);
+            }
+        }
+        let Some(frame) =
+            stop.frame.filter(|_| link.wake_at > stop.time).map(|header| Frame::read(0, header))
+        else {
+            return false;
+        };
+        if frame.is_answer() {
+            let Some(connection) = outgoing.as_deref_mut().filter(|it| it.peer() == frame.source()) else {
+                return false;
+            };
+            let is_taken = connection.take_plain_ack(&frame, NicContext { now: stop.time, ..*nic });
+            link.allowed = connection.routine_packets();
+            return is_taken;
+        }
+        if port.control_run >= nic.design.control_weight && outgoing.is_some() {
+            return false;
+        }
+        let (start, total) =
+            (port.free_at.max(stop.time), bytes.wrapping_add((stop.packets + 1) * full.bytes));
+        link.outlet.send(Time(start.0 + ack.flight.0), &frame.plain_ack(total).narrow(), |_| {});
+        (port.free_at, port.control_run) = (Time(start.0 + ack.length.0), port.control_run.saturating_add(1));
+        acks += 1;
+        true
     };
-    match ack.as_plain_ack() {
-        Some(plain) => connection.on_answer((&plain, Kind::Ack), packet, nic, network)?,
-        None => take_any_ack(connection, header, packet, &nic, network)?,
+    let end = stops
+        .iter()
+        .find(
+            #[inline(always)]
+            |stop| !is_taken(stop),
+        )
+        .expect("the last stop has no frame");
+    if let Some(connection) = outgoing.filter(|_| link.sent > 0) {
+        port.note_data(full.bytes, connection.class);
     }
-    Ok(true)
-}
-
-#[inline(never)]
-fn take_any_ack(
-    connection: &mut Connection,
-    header: &Header,
-    packet: u32,
-    nic: &NicContext,
-    network: &Network,
-) -> Result<(), Impossible> {
-    connection.on_answer((&Frame::read(0, header), Kind::Ack), packet, *nic, network)
+    port.bytes_sent += u64::from(link.sent) * u64::from(full.bytes) + acks * u64::from(ack.bytes);
+    *wake_at = link.wake_at;
+    (end, link.sent)
 }

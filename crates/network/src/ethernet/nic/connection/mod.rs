@@ -2,6 +2,7 @@
 
 mod path;
 mod planes;
+mod steady;
 mod timeouts;
 
 use std::mem::offset_of;
@@ -9,6 +10,7 @@ use std::mem::offset_of;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time};
 
+pub use self::steady::SteadyLink;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::{Entropies, plane_of};
@@ -345,31 +347,25 @@ impl Connection {
         }
     }
 
-    /// Takes its next few packets, which are [routine](Self::routine_packets), and leave into a `plane` at these `starts`.
+    /// Takes its next packet, which is [routine](Self::routine_packets) and leaves into a `plane` now.
     #[inline(always)]
-    pub fn send_routine(
-        &mut self,
-        (plane, starts): (usize, &[Time]),
-        header: u32,
-        random: &mut Random,
-        nic: NicContext,
-        mut send: impl FnMut(Frame),
-    ) {
-        let Some(&last) = starts.last() else { return };
+    pub fn send_routine(&mut self, plane: usize, header: u32, random: &mut Random, nic: NicContext) -> Frame {
         let Packet { sequence, bytes, .. } = self.queue.inner_packet(self.progress.next);
         match &mut self.recovery {
-            Recovery::Selective(board) => board.send_new(&mut self.progress, starts),
-            Recovery::GoBackN(state) => starts
-                .iter()
-                .for_each(|&start| _ = state.send(&mut self.progress, start, nic.design.watch_after)),
+            Recovery::Selective(board) => board.send_new(&mut self.progress, nic.now),
+            Recovery::GoBackN(state) => _ = state.send(&mut self.progress, nic.now, nic.design.watch_after),
         }
-        self.progress.sent_bytes += starts.len() as u64 * u64::from(bytes);
-        (self.last_active, self.requests, self.filled_window_at) = (last, 0, Time::MAX);
-        for (sequence, &now) in (sequence..).zip(starts) {
-            let mut frame = self.frame(Kind::Data, sequence, plane, random, NicContext { now, ..nic });
-            frame.set_data(self.class, bytes - header, now);
-            send(frame);
-        }
+        self.note_routine(bytes.into(), nic.now);
+        let mut frame = self.frame(Kind::Data, sequence, plane, random, nic);
+        frame.set_data(self.class, bytes - header, nic.now);
+        frame
+    }
+
+    /// Routine packets of so many `bytes` in all have left, the last one `now`.
+    #[inline(always)]
+    fn note_routine(&mut self, bytes: u64, now: Time) {
+        self.progress.sent_bytes += bytes;
+        (self.last_active, self.requests, self.filled_window_at) = (now, 0, Time::MAX);
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
@@ -464,13 +460,6 @@ impl Connection {
             _ => self.on_grant(answer, nic),
         }
         Ok(())
-    }
-
-    /// Whether it has a window and a timer, and has yet to send the last packet of its oldest part. No [routine](Self::routine_packets)
-    /// packet changes that, and an acknowledgement then calls for no action.
-    #[inline(always)]
-    pub fn is_in_mid_message(&self) -> bool {
-        self.window.is_some() && self.has_timer && self.queue.is_in_oldest_part(self.progress.unsent)
     }
 
     /// Takes the acknowledgement of a `packet` that is [for its whole part](Frame::is_for_whole_part).
