@@ -124,7 +124,8 @@ impl Frame {
     #[inline(always)]
     pub fn read(port: u16, header: &Header) -> Self {
         let words: [u32; 9] = std::array::from_fn(|nth| header.get(nth).copied().unwrap_or(port.into()));
-        zerocopy::transmute!(words)
+        let [_, time_or_map, ..]: [u64; 4] = zerocopy::transmute!(*header);
+        Self { time_or_map, ..zerocopy::transmute!(words) }
     }
 
     /// All of it but its input and its extension.

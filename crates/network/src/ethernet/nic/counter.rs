@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Distribution, Header, Time};
+use warpsim_model::{Distribution, Time};
 
-use crate::ethernet::frame::Frame;
 use crate::packet::Leg;
 use crate::report::{Deliveries, Delivery, Observation};
 use crate::{AnyNetwork, Context, Network};
@@ -82,26 +81,21 @@ impl Summing {
         self.sent += packets;
     }
 
-    /// Some routine `packets` have come within its period, each at its time. Their message may be `measured`.
+    /// Some routine packets have come within its period, with this `least` latency. If their message is measured, all are given.
     #[inline(always)]
     pub fn count_delivered_many(
         &mut self,
-        packets: &[(Time, &Header)],
-        measured: bool,
+        (all, least): (Deliveries, Time),
+        latencies: Option<impl Iterator<Item = Time>>,
         cx: &mut Context<impl AnyNetwork>,
     ) {
-        let frames = packets.iter().map(|&(time, header)| (time, Frame::read(0, header)));
-        let (mut least, mut all) = (Time::MAX, Deliveries::default());
-        for (time, frame) in frames.clone() {
-            let latency = Time(time.0 - frame.sent().0);
-            least = least.min(latency);
-            all.add(time, latency, frame.hops());
-        }
         self.delivered.merge(all);
-        if measured && Distribution::are_alike(least.0, all.latency_max) {
-            cx.observe(Observation::Latencies { least, of: all });
-        } else if measured {
-            frames.for_each(|(time, frame)| cx.observe(Observation::Latency(time - frame.sent())));
+        match latencies {
+            Some(_) if Distribution::are_alike(least.0, all.latency_max) => {
+                cx.observe(Observation::Latencies { least, of: all })
+            }
+            Some(latencies) => latencies.for_each(|latency| cx.observe(Observation::Latency(latency))),
+            None => {}
         }
     }
 

@@ -60,9 +60,8 @@ pub struct NicDesign {
     /// For how long REPS keeps to the entropies that it knows, after a timeout.
     pub freeze: Time,
     pub ack_every: u32,
-    /// The size of a full packet, and how many of those draw an acknowledgement.
+    /// The size of a full packet.
     pub full_bytes: u32,
-    pub packets_per_ack: u32,
     pub max_retries: u16,
     /// After so many timeouts, go-back-N watches a packet's last try. With few retries it does not, as with credits.
     pub watch_after: Option<u16>,
@@ -256,7 +255,6 @@ impl NicDesign {
             freeze: KEYS.delay("freeze_for", given.freeze_for.unwrap_or(DEFAULT_FREEZE))?,
             ack_every,
             full_bytes: packet,
-            packets_per_ack: ack_every.div_ceil(packet),
             max_retries,
             watch_after: (u64::from(max_retries) >= DEFAULT_RETRIES).then_some(max_retries),
             max_trims: KEYS.within("max_trims", max_trims, 0..=u64::from(u32::MAX) - 1)? as u32,

@@ -1,7 +1,7 @@
 //! A busy connection at its receiver, and the answers that its packets draw.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Header, Portable, Time};
+use warpsim_model::{Portable, Time};
 
 use super::design::{NicDesign, ProfileId};
 use super::pacer::ConnectionId;
@@ -53,17 +53,15 @@ pub struct Incoming {
 #[derive(Clone, Copy)]
 pub struct Expectation {
     pub source: EndpointId,
-    /// Of the first; and all that it has had before that.
+    /// Of the first.
     pub sequence: u32,
+    /// All that it has had before that, and since its last acknowledgement.
     pub bytes: u32,
-    /// After how many it sends its next acknowledgement, and each further one.
-    pub until_ack: u32,
-    pub ack_every: u32,
+    pub unacknowledged: u32,
 }
 
 impl Expectation {
-    pub const NOTHING: Self =
-        Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, until_ack: 1, ack_every: 1 };
+    pub const NOTHING: Self = Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, unacknowledged: 0 };
 }
 
 /// What a receiver notes of a part.
@@ -247,38 +245,44 @@ impl Incoming {
 
     /// What comes next in a [steady](super::steady) stretch, if it is in one.
     #[inline(always)]
-    pub fn expectation(&self, design: &NicDesign) -> Option<Expectation> {
-        let (next, ack_every) = (self.received.cumulative, design.packets_per_ack);
-        (self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && self.recent.has_number(next))
-            .then(|| Expectation {
-                source: self.source,
-                sequence: self.recent.first + (next - self.recent.start),
-                bytes: self.bytes,
-                until_ack: design
-                    .ack_every
-                    .saturating_sub(self.unacknowledged)
-                    .div_ceil(design.full_bytes)
-                    .max(1),
-                ack_every,
-            })
+    pub fn expectation(&self) -> Option<Expectation> {
+        let Self { source, bytes, unacknowledged, recent, .. } = *self;
+        let next = self.received.cumulative;
+        let is_steady =
+            self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && recent.has_number(next);
+        is_steady.then(|| Expectation {
+            source,
+            sequence: recent.first + (next - recent.start),
+            bytes,
+            unacknowledged,
+        })
     }
 
-    /// As [`Self::receive`] and [`Self::answer`], for some `packets` of so many `bytes` each that have come as `expected`.
+    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). They are given
+    /// from the `latest` back.
     #[inline(always)]
-    pub fn receive_expected(&mut self, packets: &[(Time, &Header)], expected: &Expectation, bytes: u32) {
-        let count = packets.len() as u32;
-        let mut held = count;
-        if let Some(later) = count.checked_sub(expected.until_ack) {
-            held = later % expected.ack_every;
-            self.bytes = self.bytes.wrapping_add((count - held) * bytes);
+    pub fn receive_expected(
+        &mut self,
+        count: u32,
+        mut latest: impl Iterator<Item = (Time, Frame)>,
+        design: &NicDesign,
+    ) {
+        let (mut held, mut unacknowledged) = (0, self.unacknowledged);
+        for _ in 0..count {
+            (held, unacknowledged) = (held + 1, unacknowledged + design.full_bytes);
+            if unacknowledged >= design.ack_every {
+                (held, unacknowledged) = (0, 0);
+            }
+        }
+        if held < count {
+            self.bytes = self.bytes.wrapping_add((count - held) * design.full_bytes);
             self.note_acknowledgement();
         }
         self.received.cumulative += count;
-        if let (&[(first, _), ..], Some(&(latest, header))) =
-            (&packets[(count - held) as usize..], packets.last())
-        {
-            self.count(held * bytes, first);
-            self.hold(&Frame::read(0, header), self.received.cumulative - 1, latest);
+        if let Some((time, frame)) = (held > 0).then(|| latest.next()).flatten() {
+            let first = latest.take(held as usize - 1).last().map_or(time, |(first, _)| first);
+            self.count(held * design.full_bytes, first);
+            self.hold(&frame, self.received.cumulative - 1, time);
         }
     }
 
@@ -373,3 +377,5 @@ pub fn answer_to_forgotten(frame: &Frame, design: &NicDesign) -> Frame {
     }
     ack
 }
+
+const _: () = assert!(size_of::<Incoming>() <= 184, "with its serial, it fills three cache lines");

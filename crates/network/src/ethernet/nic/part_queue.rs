@@ -49,57 +49,63 @@ pub struct Queued<T> {
 #[repr(C)]
 pub struct PartQueue<T> {
     pub oldest: Queued<T>,
-    later: VecDeque<Queued<T>>,
+    #[expect(
+        clippy::box_collection,
+        reason = "most connections have none, and it saves a receiver's a cache line"
+    )]
+    later: Option<Box<VecDeque<Queued<T>>>>,
 }
 
 impl<T> PartQueue<T> {
     #[inline(always)]
     pub fn new(oldest: Queued<T>) -> Self {
-        Self { oldest, later: VecDeque::new() }
+        Self { oldest, later: None }
     }
 
     pub fn push(&mut self, part: Queued<T>) {
-        if self.later.capacity() == 0 {
-            self.later.reserve_exact(1);
-        }
-        self.later.push_back(part);
+        self.later.get_or_insert_default().push_back(part);
     }
 
     /// Drops the oldest, unless it is the only one. Says whether it has.
     #[inline(always)]
     pub fn pop(&mut self) -> bool {
-        let Some(next) = self.later.pop_front() else { return false };
-        self.later.release_spare();
+        let Some(later) = &mut self.later else { return false };
+        let Some(next) = later.pop_front() else { return false };
+        later.release_spare();
         self.oldest = next;
         true
     }
 
     #[inline(always)]
     pub fn newest(&self) -> &Queued<T> {
-        self.later.back().unwrap_or(&self.oldest)
+        self.later.as_ref().and_then(|later| later.back()).unwrap_or(&self.oldest)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Queued<T>> {
-        std::iter::once(&self.oldest).chain(&self.later)
+        std::iter::once(&self.oldest).chain(self.later.iter().flat_map(|later| later.iter()))
     }
 
     /// The part with a packet that it has.
     #[inline(always)]
     pub fn with_number(&self, packet: u32) -> &Queued<T> {
-        match self.oldest.span.has_number(packet) || self.later.is_empty() {
-            true => &self.oldest,
-            false => &self.later[count_before(&self.later, |span| span.start <= packet) - 1],
+        match &self.later {
+            Some(later) if !self.oldest.span.has_number(packet) => {
+                &later[count_before(later, |span| span.start <= packet) - 1]
+            }
+            _ => &self.oldest,
         }
     }
 
     /// The only part that can have the packet with a `sequence` number.
     #[inline(always)]
     pub fn with_sequence(&mut self, sequence: u32) -> &mut Queued<T> {
-        if self.oldest.span.number_of(sequence).is_some() || self.later.is_empty() {
-            return &mut self.oldest;
+        match &mut self.later {
+            Some(later) if self.oldest.span.number_of(sequence).is_none() => {
+                let place = count_before(later, |span| span.first <= sequence).checked_sub(1);
+                place.map_or(&mut self.oldest, |place| &mut later[place])
+            }
+            _ => &mut self.oldest,
         }
-        let place = count_before(&self.later, |span| span.first <= sequence).checked_sub(1);
-        place.map_or(&mut self.oldest, |place| &mut self.later[place])
     }
 }
 

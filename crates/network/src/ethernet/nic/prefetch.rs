@@ -39,6 +39,8 @@ impl Endpoint {
             self.sender.ready.prefetch();
             self.sender.timers.prefetch();
             self.host.prefetch();
+            self.sender.connections.prefetch_free_slots();
+            self.receiver.connections.prefetch_free_slots();
             read(frames).for_each(|frame| self.prefetch_entry(&frame));
         }
     }
@@ -54,6 +56,12 @@ impl Endpoint {
         }
         sender.timers.prefetch_upcoming();
         self.host.prefetch_first_role();
+        for frame in read(frames) {
+            match frame.is_answer() {
+                true => sender.connections.prefetch_page(frame.source()),
+                false => self.receiver.connections.prefetch_page(frame.source()),
+            }
+        }
         read(frames).take(FRAMES_AHEAD).for_each(|frame| self.prefetch_connection(&frame));
         sender.prefetch_next();
     }

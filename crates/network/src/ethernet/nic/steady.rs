@@ -5,7 +5,7 @@
 //! are an acknowledgement. A second sends, from one of those to the next. The receiver is brought up to date once, at the end.
 //! The first thing that needs any other decision ends the stretch. The handler takes no stretches, so the reference checks them.
 
-use warpsim_model::{Header, Outlet, Packets, Random, Time};
+use warpsim_model::{Outlet, Packets, Random, Time};
 
 use super::connection::{Connection, NicContext, SteadyLink};
 use super::counter::{LONGEST_LATENCY, Summing};
@@ -13,30 +13,25 @@ use super::endpoint::Endpoint;
 use super::incoming::Expectation;
 use super::table::Listed;
 use crate::Network;
-use crate::ethernet::frame::Frame;
+use crate::ethernet::frame::{Frame, Kind};
 use crate::ethernet::port::Port;
 use crate::ethernet::transit::UsualTransits;
 use crate::ethernet::{Context, Event};
-use crate::ids::EndpointId;
+use crate::report::Deliveries;
 
 /// A stretch has no more frames.
-const FRAMES: usize = 16;
+const FRAMES: usize = u32::BITS as usize;
 
 /// What the first pass has found.
-struct Survey<'a> {
-    /// The data packets.
-    packets: [(Time, &'a Header); FRAMES],
-    /// Those that draw an acknowledgement, and the acknowledgements. The last stop is the end.
-    stops: [Stop<'a>; FRAMES + 1],
-}
-
-#[derive(Clone, Copy)]
-struct Stop<'a> {
-    time: Time,
-    frame: Option<&'a Header>,
-    /// How many frames come before it, and how many of those are data.
-    frames: u32,
-    packets: u32,
+struct Survey {
+    /// How many frames are steady, and the time of the next or else the end.
+    frames: usize,
+    through: Time,
+    /// A bit for each of those that is or draws an acknowledgement.
+    stops: u32,
+    /// The data packets among them, and their least latency.
+    packets: Deliveries,
+    least: Time,
 }
 
 impl Endpoint {
@@ -56,7 +51,7 @@ impl Endpoint {
             return;
         };
         let is_receiving = !receiver.connections.is_empty();
-        let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation(design)?, it)));
+        let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation()?, it)));
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
         let outgoing = outgoing.filter(|connection| connection.is_steady(through, network));
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
@@ -77,125 +72,120 @@ impl Endpoint {
             return;
         };
         let expected = incoming.as_ref().map_or(Expectation::NOTHING, |&(expected, _)| expected);
-        let survey = &mut Survey {
-            packets: [(Time::ZERO, &[0; _]); _],
-            stops: [Stop { time: Time::ZERO, frame: None, frames: 0, packets: 0 }; _],
-        };
-        survey.look_at(frames, through, &expected, (me, network));
         let nic = NicContext { design, me, now: start, waiting_flows: flows };
+        let mut found = survey(frames, (FRAMES, through), &expected, (&nic, network));
         let link = (port, &mut sender.wake_at, usual, outlet);
-        let (end, sent) =
-            send(outgoing, link, &survey.stops, expected.bytes, &mut sender.random, (&nic, network));
-        frames.skip_first(end.frames as usize);
-        let packets = &survey.packets[..end.packets as usize];
+        let (taken, sent) =
+            send(outgoing, link, (frames, &found), &expected, &mut sender.random, (&nic, network));
         counter.count_sent_many(sent);
-        if let Some((_, connection)) = incoming.filter(|_| !packets.is_empty()) {
-            connection.receive_expected(packets, &expected, usual.full.bytes);
-            host.bytes_received += packets.len() as u64 * u64::from(network.transport.mtu);
-            let is_measured = connection.is_measured && network.recording.window.from() <= start;
-            counter.count_delivered_many(packets, is_measured, cx);
+        if taken < found.frames {
+            std::hint::cold_path();
+            found = survey(frames, (taken, through), &expected, (&nic, network));
         }
+        if let Some((_, connection)) = incoming.filter(|_| found.packets.packets > 0) {
+            let read = |nth| frames.get(nth).map(|(time, _, header)| (time, Frame::read(0, header)));
+            let packets = (0..taken).filter_map(read).filter(|(_, frame)| frame.kind() == Kind::Data);
+            connection.receive_expected(found.packets.packets, packets.clone().rev(), design);
+            host.bytes_received += u64::from(found.packets.packets) * u64::from(network.transport.mtu);
+            let is_measured = connection.is_measured && network.recording.window.from() <= start;
+            let latencies = packets.map(|(time, frame)| time - frame.sent());
+            counter.count_delivered_many((found.packets, found.least), is_measured.then_some(latencies), cx);
+        }
+        frames.skip_first(taken);
     }
 }
 
-impl<'a> Survey<'a> {
-    #[inline(never)]
-    fn look_at(
-        &mut self,
-        frames: &Packets<'a>,
-        through: Time,
-        expected: &Expectation,
-        (me, network): (EndpointId, &Network),
-    ) {
-        let (mut packets, mut stops, mut due) = (0, 0, expected.until_ack);
-        let mut all = frames.iter().zip(0..);
-        let (time, frames) = loop {
-            let Some(((time, _, header), nth)) = all.next() else { break (through, frames.len() as u32) };
-            if time > through || nth >= FRAMES as u32 {
-                break (time.min(through), nth);
-            }
-            let (frame, stop) =
-                (Frame::read(0, header), Stop { time, frame: Some(header), frames: nth, packets });
-            if frame.is_routine([expected.source, me], network.transport.mtu) {
-                if frame.sequence != expected.sequence.wrapping_add(packets)
-                    || time - frame.sent() >= LONGEST_LATENCY
-                {
-                    break (time, nth);
-                }
-                self.packets[packets as usize % FRAMES] = (time, header);
-                packets += 1;
-                if packets != due {
-                    continue;
-                }
-                due += expected.ack_every;
-            } else if !frame.is_plain_ack_for(me) {
-                break (time, nth);
-            }
-            self.stops[stops % FRAMES] = stop;
-            stops += 1;
-        };
-        self.stops[stops] = Stop { time, frame: None, frames, packets };
-    }
-}
-
-/// Sends up to each of the `stops`, and takes or sends its acknowledgement. Its receiver has had so many `bytes` before. Returns the first stop that it
-/// has not taken, and how many data packets it has sent.
+/// Looks at the `most` frames, up to the time `through`.
 #[inline(never)]
-fn send<'a>(
+fn survey(
+    frames: &Packets,
+    (most, through): (usize, Time),
+    expected: &Expectation,
+    (nic, network): (&NicContext, &Network),
+) -> Survey {
+    let mut found = Survey { frames: 0, through, stops: 0, packets: Deliveries::default(), least: Time::MAX };
+    let mut unacknowledged = expected.unacknowledged;
+    for (time, _, header) in frames.iter() {
+        let frame = Frame::read(0, header);
+        if time > through || found.frames == most {
+            found.through = through.min(time);
+            break;
+        } else if frame.is_routine([expected.source, nic.me], network.transport.mtu)
+            && frame.sequence == expected.sequence.wrapping_add(found.packets.packets)
+            && let latency = Time(time.0.wrapping_sub(frame.sent().0))
+            && latency < LONGEST_LATENCY
+        {
+            found.packets.add(time, latency, frame.hops());
+            (found.least, unacknowledged) =
+                (found.least.min(latency), unacknowledged + nic.design.full_bytes);
+            if unacknowledged >= nic.design.ack_every {
+                (found.stops, unacknowledged) = (found.stops | 1 << found.frames, 0);
+            }
+        } else if frame.is_plain_ack_for(nic.me) {
+            found.stops |= 1 << found.frames;
+        } else {
+            found.through = time;
+            break;
+        }
+        found.frames += 1;
+    }
+    found
+}
+
+/// Sends up to each stop that it has `found`, and takes or sends its acknowledgement; and then sends up to the end. Returns how many
+/// frames come before the first stop that it has not taken, and how many data packets it has sent.
+#[inline(never)]
+fn send(
     mut outgoing: Option<&mut Connection>,
     (port, wake_at, usual, outlet): (&mut Port, &mut Time, &UsualTransits, &mut Outlet<Event>),
-    stops: &'a [Stop<'a>],
-    bytes: u32,
+    (frames, found): (&Packets, &Survey),
+    expected: &Expectation,
     random: &mut Random,
     (nic, network): (&NicContext, &Network),
-) -> (&'a Stop<'a>, u32) {
+) -> (usize, u32) {
     let UsualTransits { full, ack, .. } = usual;
     let template = outgoing.as_ref().map_or([0; _], |it| it.routine_header(nic.me, network.transport.header));
-    let link = &mut SteadyLink { outlet, template, transit: *full, wake_at: *wake_at, allowed: 0, sent: 0 };
-    link.allowed = outgoing.as_ref().map_or(0, |connection| connection.routine_packets());
-    let mut acks = 0;
-    let mut is_taken = |stop: &Stop| {
-        if link.wake_at <= stop.time {
+    let allowed = outgoing.as_ref().map_or(0, |connection| connection.routine_packets());
+    let link = &mut SteadyLink { outlet, template, transit: *full, wake_at: *wake_at, allowed, sent: 0 };
+    let (mut stops, mut acks) = (found.stops, 0);
+    loop {
+        let stop = (stops != 0).then(|| frames.get(stops.trailing_zeros() as usize)).flatten();
+        let now = stop.map_or(found.through, |(time, ..)| time);
+        if link.wake_at <= now {
             link.wake_at = link.wake_at.max(port.free_at);
-            let Some(connection) = outgoing.as_deref_mut() else { return false };
-            if connection.send_steadily(link, stop.time, random, nic) {
+            if outgoing
+                .as_deref_mut()
+                .is_some_and(|connection| connection.send_steadily(link, now, random, nic))
+            {
                 (port.free_at, port.data_gone_at, port.control_run) = (link.wake_at, link.wake_at, 0);
             }
         }
-        let Some(frame) =
-            stop.frame.filter(|_| link.wake_at > stop.time).map(|header| Frame::read(0, header))
-        else {
-            return false;
-        };
-        if frame.is_answer() {
+        let Some((.., header)) = stop.filter(|_| link.wake_at > now) else { break };
+        let frame = Frame::read(0, header);
+        if frame.kind() == Kind::Ack {
             let Some(connection) = outgoing.as_deref_mut().filter(|it| it.peer() == frame.source()) else {
-                return false;
+                break;
             };
-            let is_taken = connection.take_plain_ack(&frame, NicContext { now: stop.time, ..*nic });
+            if !connection.take_plain_ack(&frame, NicContext { now, ..*nic }) {
+                break;
+            }
             link.allowed = connection.routine_packets();
-            return is_taken;
+        } else if port.control_run >= nic.design.control_weight && outgoing.is_some() {
+            break;
+        } else {
+            let packets = frame.sequence.wrapping_sub(expected.sequence) + 1;
+            let (start, bytes) = (port.free_at.max(now), expected.bytes.wrapping_add(packets * full.bytes));
+            link.outlet.send(Time(start.0 + ack.flight.0), &frame.plain_ack(bytes).narrow(), |_| {});
+            (port.free_at, port.control_run) =
+                (Time(start.0 + ack.length.0), port.control_run.saturating_add(1));
+            acks += 1;
         }
-        if port.control_run >= nic.design.control_weight && outgoing.is_some() {
-            return false;
-        }
-        let (start, total) =
-            (port.free_at.max(stop.time), bytes.wrapping_add((stop.packets + 1) * full.bytes));
-        link.outlet.send(Time(start.0 + ack.flight.0), &frame.plain_ack(total).narrow(), |_| {});
-        (port.free_at, port.control_run) = (Time(start.0 + ack.length.0), port.control_run.saturating_add(1));
-        acks += 1;
-        true
-    };
-    let end = stops
-        .iter()
-        .find(
-            #[inline(always)]
-            |stop| !is_taken(stop),
-        )
-        .expect("the last stop has no frame");
+        stops &= stops - 1;
+    }
     if let Some(connection) = outgoing.filter(|_| link.sent > 0) {
         port.note_data(full.bytes, connection.class);
     }
     port.bytes_sent += u64::from(link.sent) * u64::from(full.bytes) + acks * u64::from(ack.bytes);
     *wake_at = link.wake_at;
-    (end, link.sent)
+    (found.frames.min(stops.trailing_zeros() as usize), link.sent)
 }

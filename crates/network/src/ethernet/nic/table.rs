@@ -42,10 +42,10 @@ pub trait Listed {
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
-#[repr(u32, align(64))]
-enum Slot<C> {
-    Used { serial: u32, connection: C },
-    Free,
+#[repr(C, align(64))]
+struct Slot<C> {
+    serial: u32,
+    connection: Option<C>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -138,24 +138,17 @@ impl<C: Listed> Table<C> {
     /// The same, for reading.
     #[inline(always)]
     pub fn peek(&self, handle: Handle) -> Option<&C> {
-        match self.slots.get(handle.slot as usize)? {
-            Slot::Used { serial, connection } if *serial == handle.serial => Some(connection),
-            _ => None,
-        }
+        self.slots.get(handle.slot as usize).filter(|slot| slot.serial == handle.serial)?.connection.as_ref()
     }
 
     #[inline(always)]
     fn at(&mut self, slot: u32) -> Option<(Handle, &mut C)> {
-        match self.slots.get_mut(slot as usize)? {
-            Slot::Used { serial, connection } => Some((Handle { slot, serial: *serial }, connection)),
-            Slot::Free => None,
-        }
+        let Slot { serial, connection } = self.slots.get_mut(slot as usize)?;
+        Some((Handle { slot, serial: *serial }, connection.as_mut()?))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &C> {
-        self.slots
-            .iter()
-            .filter_map(|slot| if let Slot::Used { connection, .. } = slot { Some(connection) } else { None })
+        self.slots.iter().filter_map(|slot| slot.connection.as_ref())
     }
 
     /// The only connection with a `peer` that can have the packet with a `sequence` number.
@@ -196,9 +189,10 @@ impl<C: Listed> Table<C> {
                 self.extend();
             }
             self.free[slot as usize / WORD] &= !(1 << (slot as usize % WORD));
-            let new = Slot::Used { serial: self.next_serial, connection: make() };
+            let place = &mut self.slots[slot as usize];
+            place.serial = self.next_serial;
             // To drop what is there, it would have to read it.
-            std::mem::forget(std::mem::replace(&mut self.slots[slot as usize], new));
+            std::mem::forget(place.connection.replace(make()));
             (self.cursor, self.used, self.next_serial) =
                 (slot + 1, self.used + 1, self.next_serial.wrapping_add(1));
         }
@@ -227,7 +221,7 @@ impl<C: Listed> Table<C> {
         if self.slots.len() < SPARE_SLOTS {
             self.slots.reserve_exact(1);
         }
-        self.slots.push(Slot::Free);
+        self.slots.resize_with(self.slots.len() + 1, || Slot { serial: 0, connection: None });
         self.free.resize(self.slots.len().div_ceil(WORD), 0);
     }
 
@@ -278,7 +272,7 @@ impl<C: Listed> Table<C> {
     #[inline]
     pub fn remove(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         self.unlist(handle);
-        self.slots[handle.slot as usize] = Slot::Free;
+        self.slots[handle.slot as usize].connection = None;
         self.vacate(handle, timers, now);
     }
 
@@ -286,9 +280,9 @@ impl<C: Listed> Table<C> {
     #[inline(never)]
     pub fn take(&mut self, handle: Handle, timers: &mut Timers, now: Time) -> Option<C> {
         self.unlist(handle);
-        let slot = std::mem::replace(&mut self.slots[handle.slot as usize], Slot::Free);
+        let connection = self.slots[handle.slot as usize].connection.take();
         self.vacate(handle, timers, now);
-        if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
+        connection
     }
 
     #[inline]
@@ -338,8 +332,7 @@ impl<C: Listed> Table<C> {
     /// The [recent](Self::recent) one, for reading.
     #[inline(always)]
     pub fn latest(&self) -> Option<&C> {
-        let slot = self.slots.get(self.recent.slot as usize)?;
-        if let Slot::Used { connection, .. } = slot { Some(connection) } else { None }
+        self.slots.get(self.recent.slot as usize)?.connection.as_ref()
     }
 
     #[inline(always)]
@@ -357,6 +350,19 @@ impl<C: Listed> Table<C> {
     #[inline(always)]
     pub fn prefetch_peer(&self, peer: EndpointId) {
         self.sole.get(peer.0).inspect(|slot| self.prefetch_slot(slot.get() - 1));
+    }
+
+    /// The same for only its first line. Several of these find their pages at once, which takes longer than to fetch the rest.
+    #[inline(always)]
+    pub fn prefetch_page(&self, peer: EndpointId) {
+        self.sole
+            .get(peer.0)
+            .inspect(|slot| prefetch_at(self.slots.as_ptr().wrapping_add(slot.get() as usize - 1)));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_free_slots(&self) {
+        self.free.first().inspect(|&word| prefetch_at(word));
     }
 
     /// Prefetches the slot that a connection is in, or was.

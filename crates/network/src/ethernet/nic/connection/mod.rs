@@ -175,7 +175,8 @@ impl Listed for Connection {
 }
 
 impl Connection {
-    pub const BYTES_FOR_SENDING: usize = offset_of!(Self, congestion) + offset_of!(Congestion, planes);
+    pub const BYTES_FOR_SENDING: usize =
+        offset_of!(Self, congestion) + offset_of!(Congestion, planes) + size_of::<usize>();
 
     /// For the first `part` that it is to carry, in a `class`.
     #[inline(always)]
