@@ -178,7 +178,6 @@ pub enum Observation {
     Duplicate,
     /// It arrived ahead of an earlier one.
     Reordered,
-    ReorderedMany(u32),
     Probed(Sample),
     /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
     ChannelsNeeded(u16),
@@ -280,12 +279,14 @@ pub struct Deliveries {
 
 impl Deliveries {
     #[inline(always)]
-    pub fn add(&mut self, time: Time, latency: Time, hops: u16) {
-        self.packets += 1;
-        self.hops += u64::from(hops);
-        self.latency_sum += latency.0;
-        self.latency_max = self.latency_max.max(latency.0);
-        self.last = self.last.max(time);
+    pub fn add(&mut self, last: Time, latency: Time, hops: u16) {
+        self.merge(Self {
+            packets: 1,
+            hops: hops.into(),
+            latency_sum: latency.0,
+            latency_max: latency.0,
+            last,
+        });
     }
 
     #[inline(always)]

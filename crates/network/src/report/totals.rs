@@ -215,7 +215,6 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             of.packets.into(),
             of.latency_sum.into(),
         ),
-        Observation::ReorderedMany(packets) => totals.reordered += packets.into(),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),

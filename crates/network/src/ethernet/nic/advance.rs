@@ -52,12 +52,14 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         self.prefetch_for_timers(through);
         while !cx.is_interrupted() {
-            self.advance_steadily(frames, through, counter, network, cx)?;
+            self.advance_steadily(frames, through, counter, network, cx);
             let due = self.sender.wake_at.min(self.sender.timers.alarm());
             if due <= frames.peek_time().unwrap_or(through) {
                 cx.set_time(due);
                 self.work(counter, network, cx)?;
-            } else if let Some((time, port, header)) = frames.next() {
+            } else if let Some((time, port, header)) = frames.peek() {
+                self.fetch_ahead(frames);
+                frames.next();
                 cx.set_time(time);
                 self.on_frame(&Frame::read(port, header), counter, network, cx)?;
             } else {

@@ -9,7 +9,7 @@ use crate::report::{Deliveries, Delivery, Observation};
 use crate::{AnyNetwork, Context, Network};
 
 /// A longer latency could make a sum overflow.
-const LONGEST_LATENCY: Time = Time(1 << 31);
+pub const LONGEST_LATENCY: Time = Time(1 << 31);
 
 pub trait Counter {
     /// A packet begins to leave now, for the first time.
@@ -30,42 +30,6 @@ impl Counter for OneByOne {
     #[inline(always)]
     fn count_delivered(&mut self, delivery: Delivery, _: &Network, cx: &mut Context<impl AnyNetwork>) {
         cx.observe(Observation::Delivered(delivery));
-    }
-}
-
-/// The full packets that one NIC has sent and taken in a [steady](super::steady) stretch.
-pub struct Stretch {
-    pub sent: u32,
-    pub delivered: Deliveries,
-    reordered: u32,
-    /// Their least latency, and all.
-    least: u32,
-    latencies: [u32; Self::PACKETS],
-}
-
-impl Default for Stretch {
-    #[inline(always)]
-    fn default() -> Self {
-        Self { sent: 0, delivered: Deliveries::default(), reordered: 0, least: u32::MAX, latencies: [0; _] }
-    }
-}
-
-impl Stretch {
-    /// It takes no more.
-    pub const PACKETS: usize = 16;
-
-    #[inline(always)]
-    pub fn has_room_for(&self, latency: Time) -> bool {
-        (self.delivered.packets as usize) < Self::PACKETS && latency < LONGEST_LATENCY
-    }
-
-    /// A packet has come `now`.
-    #[inline(always)]
-    pub fn add(&mut self, now: Time, latency: Time, hops: u16, is_early: bool) {
-        self.latencies[self.delivered.packets as usize % Self::PACKETS] = latency.0 as u32;
-        (self.least, self.reordered) =
-            (self.least.min(latency.0 as u32), self.reordered + u32::from(is_early));
-        self.delivered.add(now, latency, hops);
     }
 }
 
@@ -111,23 +75,27 @@ impl Summing {
         self.period.clone()
     }
 
-    /// Counts a `stretch` within its period. The message that has come in that may be `measured`.
+    /// So many new packets have left within its period.
     #[inline(always)]
-    pub fn count_stretch(&mut self, stretch: &Stretch, measured: bool, cx: &mut Context<impl AnyNetwork>) {
-        let Stretch { sent, delivered, reordered, least, ref latencies } = *stretch;
-        self.sent += sent;
-        self.delivered.merge(delivered);
-        if reordered > 0 {
-            cx.observe(Observation::ReorderedMany(reordered));
-        }
-        if measured && delivered.packets > 0 {
-            match Distribution::are_alike(least.into(), delivered.latency_max) {
-                true => cx.observe(Observation::Latencies { least: Time(least.into()), of: delivered }),
-                false => {
-                    let all = &latencies[..delivered.packets as usize];
-                    all.iter().for_each(|&latency| cx.observe(Observation::Latency(Time(latency.into()))));
-                }
+    pub fn count_sent_many(&mut self, packets: u32) {
+        self.sent += packets;
+    }
+
+    /// Some routine packets have come within its period, with this `least` latency. If their message is measured, all are given.
+    #[inline(always)]
+    pub fn count_delivered_many(
+        &mut self,
+        (all, least): (Deliveries, Time),
+        latencies: Option<impl Iterator<Item = Time>>,
+        cx: &mut Context<impl AnyNetwork>,
+    ) {
+        self.delivered.merge(all);
+        match latencies {
+            Some(_) if Distribution::are_alike(least.0, all.latency_max) => {
+                cx.observe(Observation::Latencies { least, of: all })
             }
+            Some(latencies) => latencies.for_each(|latency| cx.observe(Observation::Latency(latency))),
+            None => {}
         }
     }
 

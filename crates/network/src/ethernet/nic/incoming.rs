@@ -35,7 +35,7 @@ pub struct Incoming {
     bytes: u32,
     unacknowledged: u32,
     pub received: PacketSet,
-    /// It means nothing while all that has come is acknowledged.
+    /// It is blank while all that has come is acknowledged.
     held: HeldAck,
     /// Its source, and the sequence numbers of its first packet here and at its sender.
     source: EndpointId,
@@ -47,6 +47,21 @@ pub struct Incoming {
     terms: Option<(ProfileId, Time)>,
     /// From the first that has not come on.
     pub parts: PartQueue<Expected>,
+}
+
+/// The full packets that a receiver expects next.
+#[derive(Clone, Copy)]
+pub struct Expectation {
+    pub source: EndpointId,
+    /// Of the first.
+    pub sequence: u32,
+    /// All that it has had before that, and since its last acknowledgement.
+    pub bytes: u32,
+    pub unacknowledged: u32,
+}
+
+impl Expectation {
+    pub const NOTHING: Self = Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, unacknowledged: 0 };
 }
 
 /// What a receiver notes of a part.
@@ -228,30 +243,52 @@ impl Incoming {
         (reception, answer)
     }
 
-    /// Whether it can take [routine](Self::receive_routine) packets.
+    /// What comes next in a [steady](super::steady) stretch, if it is in one.
     #[inline(always)]
-    pub fn is_in_mid_message(&self) -> bool {
-        // After a part's last packet a gap is noted, so no other completes that.
-        self.has_timer && !self.has_noted_gap
+    pub fn expectation(&self) -> Option<Expectation> {
+        let Self { source, bytes, unacknowledged, recent, .. } = *self;
+        let next = self.received.cumulative;
+        let is_steady =
+            self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && recent.has_number(next);
+        is_steady.then(|| Expectation {
+            source,
+            sequence: recent.first + (next - recent.start),
+            bytes,
+            unacknowledged,
+        })
     }
 
-    /// As [`Self::receive`], for a [routine](Frame::is_routine) packet of so many `bytes`, if that is new and of the recent part.
-    /// Returns its number, and whether it draws an acknowledgement.
+    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). They are given
+    /// from the `latest` back.
     #[inline(always)]
-    pub fn receive_routine(
+    pub fn receive_expected(
         &mut self,
-        frame: &Frame,
-        bytes: u32,
-        now: Time,
+        count: u32,
+        mut latest: impl Iterator<Item = (Time, Frame)>,
         design: &NicDesign,
-    ) -> Option<(u32, bool)> {
-        let packet = self.recent.number_of(frame.sequence).filter(|&packet| self.received.insert(packet))?;
-        self.count(bytes, now);
-        let is_due = self.unacknowledged >= design.ack_every;
-        if !is_due {
-            self.hold(frame, packet, now);
+    ) {
+        let (mut held, mut unacknowledged) = (0, self.unacknowledged);
+        for _ in 0..count {
+            (held, unacknowledged) = (held + 1, unacknowledged + design.full_bytes);
+            if unacknowledged >= design.ack_every {
+                (held, unacknowledged) = (0, 0);
+            }
         }
-        Some((packet, is_due))
+        if held < count {
+            self.bytes = self.bytes.wrapping_add((count - held) * design.full_bytes);
+            self.note_acknowledgement();
+        }
+        self.received.cumulative += count;
+        if let Some((time, frame)) = (held > 0).then(|| latest.next()).flatten() {
+            let first = latest.take(held as usize - 1).last().map_or(time, |(first, _)| first);
+            self.count(held * design.full_bytes, first);
+            self.hold(&frame, self.received.cumulative - 1, time);
+        }
+    }
+
+    #[inline(always)]
+    fn note_acknowledgement(&mut self) {
+        (self.unacknowledged, self.held) = Default::default();
     }
 
     #[inline(always)]
@@ -274,7 +311,7 @@ impl Incoming {
         let mut answer = blank_answer(frame, kind);
         answer.set_acknowledged(packet, self.received.cumulative, self.bytes);
         if kind == Kind::Ack {
-            self.unacknowledged = 0;
+            self.note_acknowledgement();
             if design.is_selective {
                 let map = self.received.has_gaps().then(|| self.received.map(answer.map_start(packet)));
                 answer.set_map(map.unwrap_or(0));
@@ -340,3 +377,5 @@ pub fn answer_to_forgotten(frame: &Frame, design: &NicDesign) -> Frame {
     }
     ack
 }
+
+const _: () = assert!(size_of::<Incoming>() <= 184, "with its serial, it fills three cache lines");

@@ -49,7 +49,10 @@ pub struct Queued<T> {
 #[repr(C)]
 pub struct PartQueue<T> {
     pub oldest: Queued<T>,
-    #[expect(clippy::box_collection, reason = "most connections have none, and it keeps them small")]
+    #[expect(
+        clippy::box_collection,
+        reason = "most connections have none, and it saves a receiver's a cache line"
+    )]
     later: Option<Box<VecDeque<Queued<T>>>>,
 }
 
