@@ -4,7 +4,7 @@
 //! events of its own. The device only says when it next has work, and is woken then unless something else comes first.
 //! The parallel engine does that for a whole quantum at once, and the handler for each instant.
 
-use warpsim_model::{Advance, Impossible, Packets, Time};
+use warpsim_model::{Advance, Impossible, Packets, Time, ensure};
 
 use super::device::Device;
 use super::nic::counter::Summing;
@@ -37,8 +37,10 @@ impl Advance<EthernetModel> for Advancer<'_> {
         through: Time,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let before = device.due();
+        let before = device.due_from_now(cx)?;
         device.advance(frames, through, &mut self.counter, self.network, cx)?;
+        // The clock may stand at a frame that was booked further ahead.
+        cx.set_time(through);
         device.ask_for_wake_ups(before, cx);
         Ok(())
     }
@@ -93,7 +95,7 @@ impl Device {
         cx: &mut Context,
         handle: impl FnOnce(&mut Self, &mut Context) -> Result<(), Impossible>,
     ) -> Result<(), Impossible> {
-        let before = self.due();
+        let before = self.due_from_now(cx)?;
         self.do_what_is_due(network, cx)?;
         if !matches!(event, Event::Wake(_)) {
             handle(self, cx)?;
@@ -140,6 +142,13 @@ impl Device {
             Self::Switch(switch) => [switch.due(), Time::MAX],
             Self::Endpoint(endpoint) => endpoint.due(),
         }
+    }
+
+    #[inline(always)]
+    fn due_from_now(&self, cx: &Context) -> Result<Due, Impossible> {
+        let due @ [links, timers] = self.due();
+        ensure!(links.min(timers) >= cx.now(), "it was not woken at {}, when it had work", links.min(timers));
+        Ok(due)
     }
 
     /// A wake-up is pending for each time that was due `before`.
