@@ -173,7 +173,14 @@ impl Paths {
         let samples = if topology.table_bytes() > 0 { SAMPLES } else { 1 };
         let shortest = (0..samples).map(|sample| follow(ends, sample, None)).max();
         let samples = if now.is_none() || routing.detours.are_none() { 0 } else { SAMPLES };
-        let live = (0..samples).map(|sample| follow(ends, sample, now)).min();
+        // Only the least of these matters, and only if it is longer.
+        let mut live = None;
+        for path in (0..samples).map(|sample| follow(ends, sample, now)) {
+            live = Some(live.map_or(path, |least: (_, _)| least.min(path)));
+            if live <= shortest {
+                break;
+            }
+        }
         let may_have_detours = || now.is_some_and(|now| routing.detours.is_any_dead(now));
         let samples = (way.detour != Detour::Reported || may_have_detours()).then(|| way.detour.samples());
         let met = samples.into_iter().flatten().find_map(|sample| {

@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Model, Portable, Time, ensure};
 
 use super::counter::{Counter, OneByOne};
+use super::handle::Handle;
 use super::incoming::{Incoming, Reception, answer_to_forgotten};
 use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::{ConnectionId, Pacer};
-use super::prefetch::TIMERS_AHEAD;
 use super::receiver::{Ended, Receiver};
 use super::sender::Sender;
-use super::table::{Handle, Listed};
+use super::table::Listed;
 use super::terms_cache::TermsCache;
 use super::timers::Timer;
 use crate::Network;
@@ -167,7 +167,7 @@ impl<L: LinkLayer> Endpoint<L> {
             }
             None => {}
         }
-        self.sender.timers.upcoming(Time::MAX).nth(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
+        self.prefetch_for_later_timer();
         Ok(())
     }
 

@@ -22,6 +22,7 @@ pub mod endpoint;
 pub mod entropy;
 mod feedback;
 mod go_back_n;
+mod handle;
 mod idle;
 mod incoming;
 pub mod link_layer;

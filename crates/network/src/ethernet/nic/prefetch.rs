@@ -10,7 +10,7 @@ use crate::ethernet::frame::{Frame, Signal};
 use crate::event::Announcement;
 
 /// A timer's connection is fetched so many timers ahead.
-pub(super) const TIMERS_AHEAD: usize = 2;
+const TIMERS_AHEAD: usize = 2;
 /// The same for a frame's. The processor drops prefetches that come in a burst.
 const FRAMES_AHEAD: usize = 2;
 
@@ -77,8 +77,8 @@ impl Endpoint {
     #[inline(always)]
     fn prefetch_connection(&self, frame: &Frame) {
         match frame.is_answer() {
-            true => self.sender.connections.prefetch_peer(frame.source()),
-            false => self.receiver.connections.prefetch_peer(frame.source()),
+            true => self.sender.connections.prefetch_peer(frame.source(), frame.sequence),
+            false => self.receiver.connections.prefetch_peer(frame.source(), frame.sequence),
         }
     }
 
@@ -107,14 +107,17 @@ impl Endpoint {
         match *event {
             Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_entry(source),
             Event::Signal(Signal::Sequel { .. }) => {}
-            _ => self.host.prefetch(),
+            _ => {
+                self.host.prefetch();
+                self.sender.timers.prefetch();
+            }
         }
     }
 
     #[inline(always)]
     pub fn fetch_late_for(&self, event: &Event) {
         match *event {
-            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_peer(source),
+            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_page(source),
             Event::Traffic { entry, .. } => self.host.prefetch_role(entry),
             _ => {}
         }
@@ -124,12 +127,17 @@ impl Endpoint {
 impl<L: LinkLayer> Endpoint<L> {
     /// Prefetches a timer's connection.
     #[inline(always)]
-    pub(super) fn prefetch_for(&self, timer: Timer) {
+    fn prefetch_for(&self, timer: Timer) {
         match timer {
             Timer::AckDue(handle) => self.receiver.connections.prefetch(handle),
             Timer::Pace(handle) | Timer::Timeout(handle) => self.sender.connections.prefetch(handle),
             Timer::NextGrant(_) | Timer::Shrink => {}
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_for_later_timer(&self) {
+        self.sender.timers.upcoming(Time::MAX).nth(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
     }
 
     /// Prefetches those of the first few timers, if any is due up to the time `through`.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_at};
 
-use super::table::Handle;
+use super::handle::Handle;
 use crate::containers::capacity::ReleaseSpare;
 
 /// What a NIC has queues for.
@@ -52,6 +52,11 @@ impl Ready {
     #[inline(always)]
     pub fn front(&self, queue: usize) -> Option<Handle> {
         if queue == 0 { self.first.front } else { self.others[queue - 1].front }
+    }
+
+    #[inline(always)]
+    pub fn queues(&self) -> usize {
+        1 + self.others.len()
     }
 
     /// The one whose turn comes so many later.

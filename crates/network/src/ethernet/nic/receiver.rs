@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure};
 
+use super::handle::Handle;
 use super::incoming::{Expected, Incoming};
 use super::part::parts;
 use super::part_queue::{Queued, Span};
-use super::table::{Handle, Listed, Table};
+use super::table::{Listed, Table};
 use super::terms_cache::TermsCache;
 use super::timers::Timers;
 use crate::Network;

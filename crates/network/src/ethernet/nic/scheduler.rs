@@ -7,10 +7,10 @@ use warpsim_model::Time;
 
 use super::connection::{Connection, NicContext, WaitsFor};
 use super::counter::{Counter, OneByOne};
+use super::handle::Handle;
 use super::link_layer::{Context, LinkLayer};
 use super::ready::Shape;
 use super::sender::{Sender, set_timer};
-use super::table::Handle;
 use super::timers::{Timer, Timers};
 use crate::Network;
 use crate::ethernet::frame::Frame;
@@ -277,10 +277,12 @@ impl<L: LinkLayer> Sender<L> {
     /// Prefetches those that send before that one.
     #[inline(always)]
     pub fn prefetch_next(&self) {
-        let Some(front) = self.ready.front(0) else { return };
-        self.prefetch_for_sending(front);
-        for turns in 1..=TURNS_AHEAD {
-            self.ready.behind_front(0, turns).inspect(|&handle| self.prefetch_for_sending(handle));
+        for queue in 0..self.ready.queues() {
+            let Some(front) = self.ready.front(queue) else { continue };
+            self.prefetch_for_sending(front);
+            for turns in 1..=TURNS_AHEAD {
+                self.ready.behind_front(queue, turns).inspect(|&handle| self.prefetch_for_sending(handle));
+            }
         }
     }
 }

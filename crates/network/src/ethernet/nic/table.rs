@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time, prefetch_at, prefetch_one};
 
+use super::handle::Handle;
 use super::part::Lane;
 use super::timers::{Timer, Timers};
 use crate::containers::capacity::ReleaseSpare;
@@ -19,14 +20,6 @@ const SPARE_SLOTS: usize = 4;
 const GRACE: Time = Time::from_ns(20_000);
 
 const WORD: usize = u64::BITS as usize;
-
-/// A connection's place in its table. A timer or a queue may hold one for longer than the connection is there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
-pub struct Handle {
-    /// How many the table had taken in before it.
-    pub serial: u32,
-    pub slot: u32,
-}
 
 /// What a table asks of a connection.
 pub trait Listed {
@@ -170,6 +163,11 @@ impl<C: Listed> Table<C> {
             self.recent = Recent { peer, slot: slot.get() - 1 };
             return Some(self.recent.slot);
         }
+        self.in_crowd(peer, sequence)
+    }
+
+    #[inline(never)]
+    fn in_crowd(&self, peer: EndpointId, sequence: u32) -> Option<u32> {
         let crowd = self.crowds.as_ref()?.get(peer.0)?;
         Some(crowd.by_first[crowd.place_of(sequence)?].1)
     }
@@ -305,10 +303,13 @@ impl<C: Listed> Table<C> {
     fn vacate(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         self.free[handle.slot as usize / WORD] |= 1 << (handle.slot as usize % WORD);
         self.used -= 1;
-        if self.is_empty() && self.slots.len() > SPARE_SLOTS {
+        if !self.is_empty() {
+            return;
+        }
+        self.cursor = 0;
+        if self.slots.len() > SPARE_SLOTS {
             self.slots.clear();
             self.free.clear();
-            self.cursor = 0;
             timers.set(now + GRACE, Timer::Shrink);
         }
     }
@@ -335,29 +336,35 @@ impl<C: Listed> Table<C> {
         self.slots.get(self.recent.slot as usize)?.connection.as_ref()
     }
 
+    /// Prefetches that, or else the slot for its next connection.
     #[inline(always)]
     pub fn prefetch_latest(&self) {
-        self.prefetch_slot(self.recent.slot);
+        self.prefetch_slot(if self.is_empty() { 0 } else { self.recent.slot });
     }
 
-    /// Prefetches what leads to a peer's only connection.
+    /// Prefetches what leads to a peer's connections.
     #[inline(always)]
     pub fn prefetch_entry(&self, peer: EndpointId) {
         self.sole.prefetch(peer.0);
+        self.crowds.as_ref().inspect(|crowds| crowds.prefetch(peer.0));
     }
 
-    /// Prefetches that connection. It reads only what [leads](Self::prefetch_entry) there.
-    #[inline(always)]
-    pub fn prefetch_peer(&self, peer: EndpointId) {
-        self.sole.get(peer.0).inspect(|slot| self.prefetch_slot(slot.get() - 1));
-    }
-
-    /// The same for only its first line. Several of these find their pages at once, which takes longer than to fetch the rest.
+    /// Prefetches the first line of what that points to. Several of these find their pages at once, which takes longer than to
+    /// fetch the rest.
     #[inline(always)]
     pub fn prefetch_page(&self, peer: EndpointId) {
-        self.sole
-            .get(peer.0)
-            .inspect(|slot| prefetch_at(self.slots.as_ptr().wrapping_add(slot.get() as usize - 1)));
+        if let Some(slot) = self.sole.get(peer.0) {
+            prefetch_at(self.slots.as_ptr().wrapping_add(slot.get() as usize - 1));
+        } else if let Some(crowd) = self.crowds.as_ref().and_then(|crowds| crowds.get(peer.0)) {
+            crowd.by_first.front().inspect(|&first| prefetch_at(first));
+        }
+    }
+
+    /// Prefetches the connection that it would [find](Self::find).
+    #[inline(always)]
+    pub fn prefetch_peer(&self, peer: EndpointId, sequence: u32) {
+        let slot = self.sole.get(peer.0).map(|slot| slot.get() - 1);
+        slot.or_else(|| self.in_crowd(peer, sequence)).inspect(|&slot| self.prefetch_slot(slot));
     }
 
     #[inline(always)]

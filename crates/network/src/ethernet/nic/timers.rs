@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time, prefetch_at};
 
-use super::table::Handle;
+use super::handle::Handle;
 
 /// How far a scan looks ahead: at least, and for each note that it reads.
 const LEAST_REACH: Time = Time::from_ns(4000);
