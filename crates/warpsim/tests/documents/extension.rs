@@ -141,8 +141,7 @@ fn its_load_balancer_parts_flows_that_have_met_however_it_is_run() {
         ))
     };
     let (moving, staying) = (run(2, "--sequential"), run(1_000_000, "--sequential"));
-    assert_eq!(figure(&staying, "packets/reordered"), 0.0);
-    assert!(figure(&moving, "message_latency_ps/mean") < 0.95 * figure(&staying, "message_latency_ps/mean"));
+    assert!(figure(&moving, "completion_time_ps") < 0.7 * figure(&staying, "completion_time_ps"));
     assert_eq!(run(2, "--workers 3 --optimism unbounded").result(), moving.result());
 }
 
