@@ -13,6 +13,7 @@
 //! from the one number to the other.
 //!
 //! A NIC has no events of its own. It keeps its [timers], says when it next has work, and is [advanced](advance) to then.
+//! `journal/flat-connections.md` has the reasons.
 
 mod advance;
 mod connection;
