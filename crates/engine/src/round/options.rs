@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Time};
 pub struct Options {
     /// How far past GVT to run.
     pub optimism: Optimism,
-    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or visit, and by `start`
+    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or `advance`, and by `start`
     /// and `finish` in the order of the LPs. That is slow, and is for passing a failure. It needs [`Optimism::None`].
     pub is_cautious: bool,
     /// The most that a worker may hold for speculation.
@@ -77,8 +77,8 @@ pub struct Tuning {
     pub safe_stretch: usize,
     /// How much work of any kind to do in one step at least, if there is that much.
     pub least_step: usize,
-    /// A stage of a quantum has visits if it has so many events. With fewer, most visits would have only one.
-    pub least_visited: usize,
+    /// Whether each call that [advances](warpsim_model::Advance) an LP is split at random, to check that this changes nothing.
+    pub splits_calls: bool,
     /// A stage of a quantum has leaders only if it has so many events. Fewer are quicker to sort.
     pub least_lined_up: usize,
     /// The most speculative work that a worker's own blocks do in one round.
@@ -124,7 +124,7 @@ impl Default for Tuning {
             cache: 256 << 10,
             safe_stretch: 16_384,
             least_step: 64,
-            least_visited: 32,
+            splits_calls: false,
             least_lined_up: 16,
             speculation: 4096,
             solo_round: 48,

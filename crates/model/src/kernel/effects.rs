@@ -10,8 +10,13 @@ use crate::{Envelope, Impossible, Key, LpId, Model, Portable, Random, Time};
 pub struct Effects<M: Model> {
     /// The events that it sent, in order, but for those that went straight into the lanes of a [`Quantum`].
     pub sends: Vec<Envelope<M::Event>>,
-    /// In a [batch](crate::Batch), which is many events at once: when each of those was sent.
-    pub departures: Option<Vec<Time>>,
+    /// While the engine [advances](crate::Advance) LPs: the end of their stretch of time, and otherwise zero.
+    pub advancing_until: Time,
+    /// Whether such a call is running. It is many events at once, so it notes when each of the `sends` was made, and whether any
+    /// is due before that end.
+    pub is_advancing: bool,
+    pub departures: Vec<Time>,
+    pub is_interrupted: bool,
     /// What it observed, in order, if that is to be kept.
     pub observations: Vec<M::Observation>,
     /// Whether observations are kept, besides being tallied at once.
@@ -27,7 +32,10 @@ impl<M: Model> Effects<M> {
         let (sends, observations) = (Vec::new(), Vec::new());
         Self {
             sends,
-            departures: None,
+            advancing_until: Time::ZERO,
+            is_advancing: false,
+            departures: Vec::new(),
+            is_interrupted: false,
             observations,
             keeps_observations: false,
             quantum: Quantum::default(),
@@ -40,8 +48,9 @@ impl<M: Model> Effects<M> {
     pub(crate) fn send(&mut self, now: Time, envelope: Envelope<M::Event>) {
         self.quantum.needs_attention = true;
         self.sends.push(envelope);
-        if let Some(departures) = &mut self.departures {
-            departures.push(now);
+        if self.is_advancing {
+            self.departures.push(now);
+            self.is_interrupted |= envelope.key.time() < self.advancing_until;
         }
     }
 

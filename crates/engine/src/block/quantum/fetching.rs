@@ -50,17 +50,6 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    #[inline(always)]
-    pub fn anticipate_at(&self, place: u32) {
-        match self.arrivals.get(place as usize) {
-            Some(arrival) => self.anticipate_packet(arrival),
-            None => {
-                let near = &self.events[place as usize - self.arrivals.len()];
-                anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
-            }
-        }
-    }
-
     /// Fetches the LPs of those of these `tickets` that there are.
     #[inline(never)]
     pub fn fetch_switches(&self, tickets: Range<usize>) {

@@ -2,11 +2,15 @@
 
 mod path;
 mod planes;
+mod steady;
 mod timeouts;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, prefetch};
+use std::mem::offset_of;
 
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Impossible, Portable, Random, Time};
+
+pub use self::steady::SteadyLink;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::{Entropies, plane_of};
@@ -16,8 +20,11 @@ use super::idle::IdleConnections;
 use super::part::{Lane, Part};
 use super::plane_watch::PlaneWatch;
 use super::scoreboard::Scoreboard;
-use super::send_queue::SendQueue;
+use super::send_queue::{Packet, SendQueue};
+use super::table::Listed;
+use super::terms_cache::TermsCache;
 use crate::Network;
+use crate::balancing::Echo;
 use crate::congestion::{self, Ack, AnyControl, ControlState, Window};
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
 use crate::ethernet::path::{Detour, Way};
@@ -25,7 +32,7 @@ use crate::ethernet::telemetry::held::HeldTelemetry;
 use crate::ids::EndpointId;
 use crate::probe::readings::ConnectionReading;
 
-/// What every packet needs comes first.
+/// What [sending](Self::BYTES_FOR_SENDING) needs comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Connection {
@@ -45,7 +52,9 @@ pub struct Connection {
     /// Its [reminders](Self::remind) since its last answer.
     reminders: u8,
     /// Unless it ends with its one message.
-    pub lane: Option<Lane>,
+    lane: Option<Lane>,
+    /// The sequence number of the packet with which it got busy. Grants name it by that.
+    first: u32,
     /// When it last sent or heard anything.
     last_active: Time,
     /// When its last data packet left, if that was new and filled its largest window, or else [`Time::MAX`].
@@ -53,27 +62,23 @@ pub struct Connection {
     progress: Progress,
     /// What its congestion control last gave. While there is one, sending does not call that.
     window: Option<Window>,
-    /// The new packets before this one are [routine](Self::is_next_routine). All but a plain acknowledgement sets it back.
-    routine_until: u32,
     /// That of its profile.
     span: u32,
+    /// The total of its receiver's grants, as far as it has heard.
+    granted: u32,
+    pub timeout: Time,
     recovery: Recovery,
     pub queue: SendQueue,
     congestion: Congestion,
     /// The latest that it has seen.
     round_trip: Time,
     pub telemetry: Option<Box<HeldTelemetry>>,
-    pub timeout: Time,
     /// From its [terms](super::design::Terms), and when it took those. It knows nothing of outages to come, which a what-if may change.
     on_wires: Time,
     terms_taken: Time,
     /// When they last changed its profile.
     profile_taken: Time,
-    /// The total of its receiver's grants, as far as it has heard.
-    granted: u32,
-    /// The sequence number of the packet with which it got busy. Grants name it by that.
-    pub first: u32,
-    former_timeout: FormerTimeout,
+    former_timeout: Option<Box<FormerTimeout>>,
 }
 
 /// The timeout of the packets that left before a connection's path got longer.
@@ -89,12 +94,10 @@ struct FormerTimeout {
 pub struct Congestion {
     /// After a timeout, REPS tries no new entropies until then.
     frozen_until: Time,
-    /// For the first plane; and if it sprays, for each of the others.
+    /// Unless it sprays over several `planes`, which then have their own.
     entropies: Entropies,
-    other_planes: Box<[Entropies]>,
+    planes: Option<PlaneWatch>,
     control: ControlState,
-    /// If it sprays over several planes.
-    watch: Option<Box<PlaneWatch>>,
     /// That of its control.
     profile: ProfileId,
     way: Way,
@@ -103,17 +106,15 @@ pub struct Congestion {
 }
 
 impl Congestion {
+    #[inline(always)]
     fn new(&Terms { profile, way, .. }: &Terms, nic: NicContext, planes: usize) -> Self {
-        let entropies = Entropies::new(nic.design.load_balancing);
-        let others = if nic.design.is_sprayed() { planes - 1 } else { 0 };
-        let other_planes = vec![entropies; others].into();
-        let watch = (others > 0).then(|| Box::new(PlaneWatch::new(planes)));
+        let entropies = || Entropies::new(&nic.design.load_balancing, nic.now);
+        let planes = (planes > 1 && nic.design.is_sprayed()).then(|| PlaneWatch::new(planes, entropies));
         Self {
             control: nic.design.profile(profile).control.start(nic.now),
-            entropies,
-            other_planes,
+            entropies: if planes.is_some() { Entropies::Ecmp } else { entropies() },
+            planes,
             frozen_until: Time::ZERO,
-            watch,
             profile,
             way,
             knows_only_of_paths: false,
@@ -122,7 +123,7 @@ impl Congestion {
 
     #[inline(always)]
     fn entropies(&mut self, plane: usize) -> &mut Entropies {
-        plane.checked_sub(1).and_then(|other| self.other_planes.get_mut(other)).unwrap_or(&mut self.entropies)
+        self.planes.as_mut().map_or(&mut self.entropies, |planes| planes.entropies(plane))
     }
 }
 
@@ -152,13 +153,37 @@ pub struct NicContext<'a> {
     pub waiting_flows: u32,
 }
 
+impl Listed for Connection {
+    #[inline(always)]
+    fn peer(&self) -> EndpointId {
+        self.destination
+    }
+
+    #[inline(always)]
+    fn lane(&self) -> Option<Lane> {
+        self.lane
+    }
+
+    #[inline(always)]
+    fn first(&self) -> u32 {
+        self.first
+    }
+
+    fn firsts(&self) -> impl Iterator<Item = u32> {
+        self.queue.firsts()
+    }
+}
+
 impl Connection {
+    pub const BYTES_FOR_SENDING: usize =
+        offset_of!(Self, congestion) + offset_of!(Congestion, planes) + size_of::<usize>();
+
     /// For the first `part` that it is to carry, in a `class`.
-    #[inline]
+    #[inline(always)]
     pub fn new(
         (destination, class): (EndpointId, u8),
         part: Part,
-        (idle, random): (&mut IdleConnections<Congestion>, &mut Random),
+        (idle, known, random): (&mut IdleConnections<Congestion>, &mut TermsCache, &mut Random),
         nic: NicContext,
         network: &Network,
     ) -> Self {
@@ -169,7 +194,7 @@ impl Connection {
         let planes = usize::from(network.planes());
         let plane = if design.is_sprayed() { 0 } else { plane_of(first_entropy, planes) as u8 };
         let way = kept.as_ref().map_or(Way { plane, ..Way::default() }, |kept| kept.way);
-        let terms = design.terms([nic.me, destination], nic.me, Some(nic.now), way, network.parts());
+        let terms = known.get(([nic.me, destination], nic.me), Some(nic.now), way, network);
         let control = &*design.profile(terms.profile).control;
         let mut congestion = kept.unwrap_or_else(|| Congestion::new(&terms, nic, planes));
         congestion.adopt(&terms, nic);
@@ -195,13 +220,12 @@ impl Connection {
             telemetry: None,
             granted: 0,
             timeout: terms.timeout,
-            former_timeout: FormerTimeout::default(),
+            former_timeout: None,
             on_wires: terms.on_wires,
             terms_taken: nic.now,
             profile_taken: nic.now,
-            queue: SendQueue::default(),
+            queue: SendQueue::new(part),
             progress: Progress::default(),
-            routine_until: 0,
             span: design.profile(terms.profile).span,
             window: control.window(&congestion.control),
             recovery: match design.is_selective {
@@ -212,21 +236,24 @@ impl Connection {
         }
     }
 
-    /// Now that all is acknowledged: leaves what a new connection would not know with the `idle` ones. A receiver forgets
-    /// its grants by then, so credit is not kept.
+    /// Now that all is acknowledged: whether it knows anything that a new connection would not. A receiver forgets its grants by
+    /// then, so credit does not count.
     #[inline]
-    pub fn rest(mut self, idle: &mut IdleConnections<Congestion>, nic: NicContext) {
+    pub fn is_worth_keeping(&mut self, nic: NicContext) -> bool {
         let Congestion { control: state, frozen_until, way, .. } = &self.congestion;
         let is_frozen = nic.now < *frozen_until && nic.design.is_sprayed();
         let knows_of_load =
             nic.design.needs.grants.is_none() && (is_frozen || !self.control(nic).is_as_new(state));
         let knows_of_paths =
             way.has_waypoints || matches!(way.detour, Detour::Found(_)) || self.has_silent_planes();
-        if let Some(lane) = self.lane
-            && (knows_of_load || knows_of_paths)
-        {
-            self.congestion.knows_only_of_paths = !knows_of_load;
-            idle.keep((self.destination, lane), self.congestion, nic.now);
+        self.congestion.knows_only_of_paths = !knows_of_load;
+        self.lane.is_some() && (knows_of_load || knows_of_paths)
+    }
+
+    /// Leaves that with the `idle` ones.
+    pub fn rest(self, idle: &mut IdleConnections<Congestion>, now: Time) {
+        if let Some(lane) = self.lane {
+            idle.keep((self.destination, lane), self.congestion, now);
         }
     }
 
@@ -268,15 +295,14 @@ impl Connection {
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows, timeout: self.timeout }
     }
 
-    /// Prefetches the records of the packets that it will next send and hear of, and its entropies in other planes.
+    /// Prefetches the records of the packets that it will next send and that are about to be `answered`, and its entropies in other planes.
     #[inline(always)]
     pub fn prefetch_records(&self, answered: impl Iterator<Item = u32>) {
+        let answered = answered.map(|sequence| self.queue.likely_number_of(sequence));
         if let Recovery::Selective(board) = &self.recovery {
             board.prefetch(&self.progress, answered);
         }
-        if !self.congestion.other_planes.is_empty() {
-            prefetch(&self.congestion.other_planes);
-        }
+        self.congestion.planes.as_ref().inspect(|planes| planes.prefetch());
     }
 
     /// For a probe.
@@ -301,15 +327,10 @@ impl Connection {
         }
     }
 
-    /// Whether its next packet is *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
+    /// How many of its next packets are *routine*, as nearly all are. Such a packet is new and full, asks for nothing, needs no
     /// more memory and no timer, and leaves room for another. So sending it takes no decisions.
     #[inline(always)]
-    pub fn is_next_routine(&mut self) -> bool {
-        self.progress.next < self.routine_until || self.count_routine_packets() > 0
-    }
-
-    #[inline(always)]
-    fn count_routine_packets(&mut self) -> u32 {
+    pub fn routine_packets(&self) -> u32 {
         let Progress { unacknowledged, next, .. } = self.progress;
         let Some(window) = self.window.filter(|_| self.has_timer && !self.is_retransmitting()) else {
             return 0;
@@ -318,17 +339,39 @@ impl Connection {
             Recovery::Selective(board) => board.capacity().min(self.span - 1),
             Recovery::GoBackN(_) => self.span - 1,
         };
-        let count = window
-            .spare_packets(self.progress.in_flight(), self.queue.full_bytes())
-            .min(self.queue.inner_packets_from(next))
-            .min(most_outstanding.saturating_sub(next - unacknowledged));
-        self.routine_until = next + count;
-        count
+        let most =
+            self.queue.inner_packets_from(next).min(most_outstanding.saturating_sub(next - unacknowledged));
+        if most == 0 {
+            0
+        } else {
+            most.min(window.spare_packets(self.progress.in_flight(), self.queue.full_bytes()))
+        }
+    }
+
+    /// Takes its next packet, which is [routine](Self::routine_packets) and leaves into a `plane` now.
+    #[inline(always)]
+    pub fn send_routine(&mut self, plane: usize, header: u32, random: &mut Random, nic: NicContext) -> Frame {
+        let Packet { sequence, bytes, .. } = self.queue.inner_packet(self.progress.next);
+        match &mut self.recovery {
+            Recovery::Selective(board) => board.send_new(&mut self.progress, nic.now),
+            Recovery::GoBackN(state) => _ = state.send(&mut self.progress, nic.now, nic.design.watch_after),
+        }
+        self.note_routine(bytes.into(), nic.now);
+        let mut frame = self.frame(Kind::Data, sequence, plane, random, nic);
+        frame.set_data(self.class, bytes - header, nic.now);
+        frame
+    }
+
+    /// Routine packets of so many `bytes` in all have left, the last one `now`.
+    #[inline(always)]
+    fn note_routine(&mut self, bytes: u64, now: Time) {
+        self.progress.sent_bytes += bytes;
+        (self.last_active, self.requests, self.filled_window_at) = (now, 0, Time::MAX);
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
     #[inline(always)]
-    pub fn send<const IS_ROUTINE: bool>(
+    pub fn send(
         &mut self,
         (plane, start): (usize, Time),
         header: u32,
@@ -336,14 +379,10 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let Progress { next: number, unacknowledged, .. } = self.progress;
-        let packet = if IS_ROUTINE { self.queue.inner_packet(number) } else { self.queue.packet(number) };
-        let is_new = IS_ROUTINE || !self.is_retransmitting();
-        let is_at_limit = !IS_ROUTINE && (packet.is_last || number + 1 - unacknowledged >= self.span);
+        let packet = self.queue.packet(number);
+        let is_new = !self.is_retransmitting();
+        let is_at_limit = packet.is_last || number + 1 - unacknowledged >= self.span;
         let is_watched = match &mut self.recovery {
-            Recovery::Selective(board) if IS_ROUTINE => {
-                board.send_new(&mut self.progress, start);
-                false
-            }
             Recovery::Selective(board) => {
                 board.send(&mut self.progress, start);
                 false
@@ -352,7 +391,6 @@ impl Connection {
         };
         self.progress.sent_bytes += u64::from(packet.bytes);
         let (asks, is_at_largest_window, target) = match self.window {
-            _ if IS_ROUTINE => (false, false, 0),
             Some(window) => {
                 let view = self.view(nic);
                 (window.is_full(packet.bytes, &view), window.is_at_largest(&view), 0)
@@ -389,7 +427,11 @@ impl Connection {
         nic: NicContext,
     ) -> Frame {
         let times = [nic.now, self.congestion.frozen_until];
-        let entropy = self.congestion.entropies(plane).next(nic.design.entropies, times, random);
+        let entropy = self.congestion.entropies(plane).next(
+            (&nic.design.load_balancing, nic.design.entropies),
+            times,
+            random,
+        );
         Frame::new(kind, [nic.me, self.destination], sequence, self.first_entropy.wrapping_add(entropy))
     }
 
@@ -401,9 +443,49 @@ impl Connection {
         self.granted.wrapping_add(demand as u32)
     }
 
+    /// Takes the `answer` to a `packet`. Its kind is given apart, so that the code for each common one is compiled by itself.
+    #[inline(always)]
+    pub fn on_answer(
+        &mut self,
+        (answer, kind): (&Frame, Kind),
+        packet: u32,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
+        self.follow_path(nic, network);
+        self.follow_answer(answer, nic, network);
+        match kind {
+            Kind::Ack if answer.is_for_whole_part() => self.on_ack_of_part(*answer, packet, nic)?,
+            Kind::Ack => self.on_ack(answer, packet, nic)?,
+            Kind::Nack => self.on_nack(answer, packet, nic),
+            _ => self.on_grant(answer, nic),
+        }
+        Ok(())
+    }
+
+    /// Takes the acknowledgement of a `packet` that is [for its whole part](Frame::is_for_whole_part).
+    #[cold]
+    #[inline(never)]
+    fn on_ack_of_part(&mut self, mut ack: Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+        let end = self.queue.end_of_part(packet);
+        // Any acknowledgement counts the bytes of all that it leaves acknowledged, or those would stay in flight for ever.
+        let bytes = match &self.recovery {
+            Recovery::Selective(board) => board.bytes_with_all_before(end, &self.queue),
+            Recovery::GoBackN(_) => self.queue.bytes_before(end),
+        };
+        ack.set_acknowledged(packet, end, bytes as u32);
+        self.on_ack(&ack, packet, nic)
+    }
+
+    /// Whether its receiver may have all that it has been given, and so have forgotten it.
+    #[inline(always)]
+    pub fn has_sent_all(&self) -> bool {
+        self.progress.unsent == self.queue.packets
+    }
+
     /// Takes the acknowledgement of a `packet`.
     #[inline(always)]
-    pub fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
+    fn on_ack(&mut self, ack: &Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
         let now = self.note_answer(ack, nic);
         // It is so old that its count of bytes may have wrapped round, and later ones cover it.
         if self.progress.unacknowledged.saturating_sub(packet) > nic.design.span {
@@ -414,8 +496,8 @@ impl Connection {
             Recovery::Selective(board) => board.on_ack((ack, packet), progress, queue, now)?,
             Recovery::GoBackN(state) => state.on_ack((ack, packet), progress, queue, now)?,
         };
-        self.recycle_entropy(ack);
-        if let (Some(watch), Some(round_trip)) = (&mut self.congestion.watch, feedback.round_trip) {
+        self.echo(ack, ack.has(Flag::Marked), feedback.round_trip, nic);
+        if let (Some(watch), Some(round_trip)) = (&mut self.congestion.planes, feedback.round_trip) {
             watch.note_carried(ack.input.index(), now - round_trip);
         }
         self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
@@ -424,27 +506,25 @@ impl Connection {
             self.on_gap(packet, nic);
         }
         let (is_marked, view) = (ack.has(Flag::Marked), self.view(nic));
-        let round_trip =
-            self.on_present_path(feedback, now).map(|time| time + self.head_start_of(packet, nic));
-        let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
-        let window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
-        if window != self.window {
-            (self.window, self.routine_until) = (window, 0);
+        let mut round_trip = self.on_present_path(feedback, now);
+        if let Some(time) = &mut round_trip {
+            *time += self.head_start_of(packet, nic);
         }
+        let news = Ack { bytes: feedback.bytes, is_marked, round_trip };
+        self.window = self.control(nic).on_ack(&mut self.congestion.control, news, &view);
         if self.telemetry.is_some() {
-            self.read_telemetry(ack, packet, nic);
+            self.read_telemetry(*ack, packet, nic);
         }
         Ok(())
     }
 
     /// Gives the control what the acknowledgement of a `packet` has brought.
     #[cold]
-    fn read_telemetry(&mut self, ack: &Frame, packet: u32, nic: NicContext) {
+    fn read_telemetry(&mut self, ack: Frame, packet: u32, nic: NicContext) {
         let path = self.telemetry.as_mut().and_then(|held| held.take(packet, self.progress.unacknowledged));
         if let Some(path) = path.filter(|_| !ack.has(Flag::Retransmitted) && !ack.has(Flag::Probe)) {
             let view = self.view(nic);
             self.window = self.control(nic).on_telemetry(&mut self.congestion.control, &path, &view);
-            self.routine_until = 0;
         }
     }
 
@@ -462,11 +542,10 @@ impl Connection {
         let view = self.view(nic);
         self.window =
             self.control(nic).on_nack(&mut self.congestion.control, bytes as u32, round_trip, &view);
-        self.routine_until = 0;
     }
 
     /// Takes the negative acknowledgement of a `packet`.
-    pub fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
+    fn on_nack(&mut self, nack: &Frame, packet: u32, nic: NicContext) {
         let now = self.note_answer(nack, nic);
         // Trimmed headers come back quickly, but a larger window would only make more of them.
         self.filled_window_at = Time::MAX;
@@ -479,19 +558,17 @@ impl Connection {
         // Going back can make up for all that a dead plane loses, and then no timeout comes.
         if !nic.design.is_selective
             && (now - self.profile_taken).0 > self.timeout.0 / 2
-            && let Some(watch) = &mut self.congestion.watch
+            && let Some(watch) = &mut self.congestion.planes
         {
             watch.on_loss(now, now, self.timeout);
         }
         feedback.round_trip = self.on_present_path(feedback, now).map(|time| time + self.head_start(0, nic));
         self.tell_control_of_loss(feedback, nic);
         // A trim at the last hop would have happened on any path.
-        if nack.has(Flag::TrimmedAtLastHop) {
-            self.recycle_entropy(nack);
-        }
+        self.echo(nack, nack.has(Flag::Marked) || !nack.has(Flag::TrimmedAtLastHop), None, nic);
     }
 
-    pub fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
+    fn on_grant(&mut self, grant: &Frame, nic: NicContext) {
         self.note_answer(grant, nic);
         let (bytes, view) =
             (serial_difference(grant.running_total(), self.granted).max(0) as u32, self.view(nic));
@@ -501,19 +578,20 @@ impl Connection {
 
     #[inline(always)]
     fn note_answer(&mut self, answer: &Frame, nic: NicContext) -> Time {
-        if let Some(watch) = &mut self.congestion.watch {
+        if let Some(watch) = &mut self.congestion.planes {
             watch.hear(answer.input.index(), nic.now);
         }
         (self.probes, self.reminders, self.last_active, self.has_news) = (0, 0, nic.now, true);
         nic.now
     }
 
-    /// Of an `answer` to a packet that has crossed the fabric.
+    /// Tells its load balancer of an `answer`, unless that says nothing of a data packet's path.
     #[inline(always)]
-    fn recycle_entropy(&mut self, answer: &Frame) {
-        if !(answer.has(Flag::Marked) || answer.has(Flag::Probe)) {
+    fn echo(&mut self, answer: &Frame, is_congested: bool, round_trip: Option<Time>, nic: NicContext) {
+        if !answer.has(Flag::Probe) {
             let entropy = answer.entropy.wrapping_sub(self.first_entropy);
-            self.congestion.entropies(answer.input.index()).recycle(entropy);
+            let echo = Echo { now: nic.now, entropy, is_congested, round_trip };
+            self.congestion.entropies(answer.input.index()).on_echo(&nic.design.load_balancing, echo);
         }
     }
 
@@ -524,3 +602,4 @@ impl Connection {
         (since != Time::MAX).then(|| self.round_trip.max(now.saturating_sub(since)))
     }
 }
+const _: () = assert!(size_of::<Connection>() <= 504, "with its serial, it fills eight cache lines");
