@@ -55,7 +55,7 @@ impl Doubts {
         self.flooded.retain(is_flooded);
         for &nic in &self.flooded {
             let loads =
-                solver.users(nic).flat_map(|(demand, _)| &demand.loads).inspect(|_| self.patience += 1);
+                solver.users(nic).flat_map(|(demand, _)| demand.loads.iter()).inspect(|_| self.patience += 1);
             let links =
                 BTreeSet::from_iter(loads.map(|load| load.0).filter(|&it| resources.is_between_routers(it)));
             let mut sharers = links.into_iter().flat_map(|link| solver.users(link));

@@ -1,14 +1,16 @@
-//! Collectives that are taken whole. One begins when its last rank has come, goes through its [plan](crate::plan), and ends for
-//! all its ranks at once.
+//! Collectives that are taken whole, and teams' convoys. One begins when its last rank has come, goes through its
+//! [plan](crate::plan), and ends for all its ranks at once.
 
 use std::rc::Rc;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use warpsim_model::Time;
-use warpsim_net_base::ids::EntryId;
-use warpsim_net_workload::traffic::job::outline::Gathering;
+use warpsim_net_base::ids::{EndpointId, EntryId};
+use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
 
 use crate::fabric::Fabric;
+use crate::lines::Line;
 use crate::plan::{Plan, Planner};
 use crate::slab::Slab;
 use crate::solver::{Demand, rounded};
@@ -20,24 +22,33 @@ const MOST_KEPT: usize = 32 << 20;
 /// What a stage takes besides, counted in loads.
 const STAGE_OVERHEAD: usize = 32;
 
-/// A rank's endpoint, by its position, and the timer that it waits for.
+/// A rank's endpoint, by its position, and the tag that it waits for.
 pub type Member = (u32, u32);
 
-/// An entry, a group and a first tag.
-type Key = (EntryId, [u32; 3], u32);
+type Key = (EntryId, [u32; 4]);
 
-struct Meeting {
-    entry: EntryId,
+pub struct Gathered {
+    pub entry: EntryId,
+    /// Each gets a timer, or else a message from a convoy's `source`.
+    pub members: SmallVec<[Member; 2]>,
+    pub source: Option<EndpointId>,
     gathering: Gathering,
-    members: Vec<Member>,
     plan: Option<Rc<Plan>>,
-    /// The one that is under way or next, and when it began.
+    /// The one that is under way or next, when it began, and its line.
     stage: usize,
     since: Time,
+    line: Option<Line>,
+}
+
+impl Gathered {
+    fn new(entry: EntryId, gathering: Gathering, source: Option<EndpointId>) -> Self {
+        let (members, plan, stage, since, line) = Default::default();
+        Self { entry, members, source, gathering, plan, stage, since, line }
+    }
 }
 
 pub struct Gatherings {
-    meetings: Slab<Meeting>,
+    all: Slab<Gathered>,
     /// Those that wait for ranks. The last that a rank came to is kept apart, since its other ranks usually follow.
     open: HashMap<Key, u32>,
     latest: Option<(Key, u32)>,
@@ -48,46 +59,44 @@ pub struct Gatherings {
 
 impl Gatherings {
     pub fn new(fabric: &Fabric) -> Self {
-        let (meetings, open, latest, plans, loads_kept) = Default::default();
-        Self { meetings, open, latest, plans, loads_kept, planner: Planner::new(fabric) }
+        let (all, open, latest, plans, loads_kept) = Default::default();
+        Self { all, open, latest, plans, loads_kept, planner: Planner::new(fabric) }
     }
 }
 
 impl World<'_> {
     #[inline]
-    pub fn join(&mut self, entry: EntryId, gathering: &Gathering, tag: u32, member: Member) {
-        let (own, key, ranks) =
-            (&mut self.gatherings, (entry, gathering.group(), tag), gathering.ranks() as usize);
+    pub fn join(&mut self, entry: EntryId, gathering: &Gathering, meeting: Meeting, member: Member) {
+        let (own, key) = (&mut self.gatherings, (entry, meeting.key));
         let id = match own.latest {
             Some((latest, id)) if latest == key => id,
             latest => {
                 own.open.extend(latest);
-                let id = own.open.remove(&key).unwrap_or_else(|| {
-                    let (members, since) = (Vec::with_capacity(ranks), self.now);
-                    own.meetings.insert(Meeting {
-                        entry,
-                        gathering: *gathering,
-                        members,
-                        plan: None,
-                        stage: 0,
-                        since,
-                    })
-                });
+                let id = own
+                    .open
+                    .remove(&key)
+                    .unwrap_or_else(|| own.all.insert(Gathered::new(entry, *gathering, None)));
                 own.latest.insert((key, id)).1
             }
         };
-        let members = &mut own.meetings[id].members;
+        let members = &mut own.all[id].members;
         members.push(member);
-        if members.len() == ranks {
+        if members.len() == meeting.ranks as usize {
             own.latest = None;
             let lead = self.plan_of(id).lead;
             self.schedule(lead, Event::Stage(id));
         }
     }
 
+    pub fn send_convoy(&mut self, entry: EntryId, convoy: &Gathering, source: EndpointId, receiver: Member) {
+        let id = self.gatherings.all.insert(Gathered::new(entry, *convoy, Some(source)));
+        self.gatherings.all[id].members.push(receiver);
+        self.on_stage(id);
+    }
+
     fn plan_of(&mut self, id: u32) -> &Plan {
         let own = &mut self.gatherings;
-        let Meeting { entry, gathering, ref mut plan, .. } = own.meetings[id];
+        let Gathered { entry, gathering, ref mut plan, .. } = own.all[id];
         plan.get_or_insert_with(|| {
             if own.loads_kept > MOST_KEPT {
                 (own.plans, own.loads_kept) = Default::default();
@@ -95,13 +104,7 @@ impl World<'_> {
             let work_out = || {
                 let outline = self.view.traffic[entry.index()].outline(gathering, self.view.servers);
                 let outline = outline.expect("a pattern can outline what it has handed over");
-                let plan = own.planner.plan(
-                    (&*outline, gathering.ranks()),
-                    entry,
-                    self.now,
-                    self.view,
-                    &mut self.fabric,
-                );
+                let plan = own.planner.plan(&*outline, entry, self.now, self.view, &mut self.fabric);
                 own.loads_kept +=
                     plan.stages.iter().map(|it| STAGE_OVERHEAD + it.demand.loads.len()).sum::<usize>();
                 Rc::new(plan)
@@ -113,33 +116,35 @@ impl World<'_> {
     pub fn forget_plans(&mut self) {
         let own = &mut self.gatherings;
         (own.plans, own.loads_kept) = Default::default();
-        own.meetings.ids().into_iter().for_each(|id| own.meetings[id].plan = None);
+        own.all.ids().into_iter().for_each(|id| own.all[id].plan = None);
     }
 
-    /// Begins a gathering's next stage. If it has none, this returns its entry and its members.
-    pub fn on_stage(&mut self, id: u32) -> Option<(EntryId, Vec<Member>)> {
-        let stage = self.gatherings.meetings[id].stage;
-        let Some(travel) = self.plan_of(id).stages.get(stage).map(|stage| stage.travel) else {
-            let Meeting { entry, members, .. } = self.gatherings.meetings.remove(id);
-            self.entries[entry.index()].last_delivery = self.now;
-            return Some((entry, members));
+    /// Begins a gathering's next stage, or returns it if it has none.
+    pub fn on_stage(&mut self, id: u32) -> Option<Gathered> {
+        let stage = self.gatherings.all[id].stage;
+        let Some((travel, line)) = self.plan_of(id).stages.get(stage).map(|it| (it.travel, it.line)) else {
+            let ended = self.gatherings.all.remove(id);
+            self.entries[ended.entry.index()].last_delivery = self.now;
+            return Some(ended);
         };
-        self.gatherings.meetings[id].since = self.now;
+        let own = &mut self.gatherings.all[id];
+        (own.since, own.line) = (self.now, line);
         self.doubts.note_travel(travel);
-        self.start_flow(Cargo::Gathering(id), 1.0);
+        self.line_up(line, Cargo::Gathering(id));
         None
     }
 
     pub fn demand_of_gathering(&mut self, id: u32) -> Rc<Demand> {
-        let stage = self.gatherings.meetings[id].stage;
+        let stage = self.gatherings.all[id].stage;
         self.plan_of(id).stages[stage].demand.clone()
     }
 
     /// The last byte of its stage has left.
     pub fn on_stage_sent(&mut self, id: u32) {
-        let (meeting, now) = (&mut self.gatherings.meetings[id], self.now);
-        let (stage, since) = (meeting.stage, meeting.since);
-        meeting.stage += 1;
+        let (own, now) = (&mut self.gatherings.all[id], self.now);
+        let Gathered { stage, since, line, .. } = *own;
+        own.stage += 1;
+        self.move_up(line);
         let plan = self.plan_of(id);
         let end =
             now.saturating_add(plan.stages[stage].tail).max(since.saturating_add(plan.stages[stage].least));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId};
-use warpsim_net_workload::traffic::job::outline::Gathering;
+use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
 use warpsim_net_workload::traffic::{Activity, Host};
 
 use crate::fabric::position;
@@ -66,13 +66,25 @@ impl Host for FlowHost<'_, '_> {
         true
     }
 
-    fn gather(&mut self, gathering: &Gathering, tag: u32, timer: u32) {
-        self.world.join(self.entry, gathering, tag, (self.at, timer));
+    fn gather(&mut self, gathering: &Gathering, meeting: Meeting, timer: u32) {
+        self.world.join(self.entry, gathering, meeting, (self.at, timer));
+    }
+
+    /// Each endpoint starts a follower by itself.
+    fn takes_teams(&self) -> bool {
+        self.world.view.stands_alone(self.entry)
+    }
+
+    fn send_convoy(&mut self, convoy: &Gathering, to: EndpointId, tag: u32) {
+        let (source, receiver) = (self.me(), (position(self.world.view, to), tag));
+        self.world.send_convoy(self.entry, convoy, source, receiver);
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
-        self.world
-            .schedule(delay.saturating_add(self.pause), Event::Timer { at: self.at, entry: self.entry, tag });
+        if self.pause < Time::MAX {
+            let timer = Event::Timer { at: self.at, entry: self.entry, tag };
+            self.world.schedule(delay.saturating_add(self.pause), timer);
+        }
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {

@@ -16,6 +16,7 @@ mod doubts;
 mod fabric;
 mod gatherings;
 mod host;
+mod lines;
 mod messages;
 mod plan;
 mod run;

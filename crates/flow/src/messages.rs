@@ -1,16 +1,14 @@
 //! Messages that are flows of their own. Each waits for those that are ahead of it on its connection.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::rc::Rc;
 
-use foldhash::HashMap;
 use warpsim_model::{Bytes, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId};
 
 use crate::doubts::Travel;
 use crate::fabric::{Parcel, position};
+use crate::lines::Line;
 use crate::slab::Slab;
 use crate::solver::{Demand, Load};
 use crate::world::{Cargo, Event, World};
@@ -29,20 +27,9 @@ pub struct Message {
     number: u32,
 }
 
-/// Messages that leave one after another.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Line {
-    from: EndpointId,
-    /// A NIC that keeps the order of all its messages has none.
-    to: Option<EndpointId>,
-    class: u8,
-}
-
 #[derive(Default)]
 pub struct Messages {
     all: Slab<Message>,
-    /// For each line that is busy, those that wait.
-    lines: HashMap<Line, VecDeque<u32>>,
     loads: Vec<Load>,
 }
 
@@ -82,22 +69,12 @@ impl World<'_> {
     }
 
     fn line_of(&self, id: u32) -> Option<Line> {
-        let Message { ends: [from, to], entry, is_switched, .. } = self.messages.all[id];
-        let to = (is_switched || !self.view.sends_in_order()).then_some(to);
-        (is_switched || !self.view.has_own_connections(entry)).then(|| Line {
-            from,
-            to,
-            class: self.view.classes[entry.index()],
-        })
+        let Message { ends, entry, is_switched, .. } = self.messages.all[id];
+        Line::of(ends, is_switched, entry, self.view)
     }
 
     pub fn on_message_ready(&mut self, id: u32) {
-        match self.line_of(id).map(|line| self.messages.lines.entry(line)) {
-            Some(Entry::Occupied(mut line)) => return line.get_mut().push_back(id),
-            Some(Entry::Vacant(line)) => _ = line.insert(VecDeque::new()),
-            None => {}
-        }
-        self.start_flow(Cargo::Message(id), 1.0);
+        self.line_up(self.line_of(id), Cargo::Message(id));
     }
 
     pub fn demand_of_message(&mut self, id: u32) -> Rc<Demand> {
@@ -113,19 +90,13 @@ impl World<'_> {
         }
         message.latency = Time(leg.latency as u64);
         let (bytes, class) = (size.0 as f64, self.view.classes[entry.index()]);
-        Rc::new(Demand { loads: loads[..].into(), bytes, most: bytes / leg.transfer.max(1.0), class })
+        Demand::new(loads[..].into(), bytes, bytes / leg.transfer.max(1.0), class)
     }
 
     /// Its last byte has left.
     pub fn on_message_sent(&mut self, id: u32) {
         self.schedule(self.messages.all[id].latency, Event::Arrived(id));
-        if let Some(Entry::Occupied(mut line)) = self.line_of(id).map(|line| self.messages.lines.entry(line))
-        {
-            match line.get_mut().pop_front() {
-                Some(next) => self.start_flow(Cargo::Message(next), 1.0),
-                None => _ = line.remove(),
-            }
-        }
+        self.move_up(self.line_of(id));
     }
 
     /// Returns a message that has come to its destination, and forwards any other.

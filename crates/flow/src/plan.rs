@@ -13,6 +13,7 @@ use warpsim_network::fluid::View;
 
 use crate::doubts::Travel;
 use crate::fabric::{Fabric, Leg, Parcel};
+use crate::lines::Line;
 use crate::solver::{Demand, Load};
 
 pub struct Plan {
@@ -28,6 +29,8 @@ pub struct StagePlan {
     pub tail: Time,
     pub least: Time,
     pub travel: Travel,
+    /// If all its messages are queued at once: the line of one, which stands for those of all.
+    pub line: Option<Line>,
 }
 
 /// What a stage has put on a resource.
@@ -72,30 +75,31 @@ impl Planner {
 
     pub fn plan<'a>(
         &mut self,
-        (outline, ranks): (&dyn Outline, u32),
+        outline: &dyn Outline,
         entry: EntryId,
         now: Time,
         view: View<'a>,
         fabric: &mut Fabric<'a>,
     ) -> Plan {
-        let endpoints = Vec::from_iter((0..ranks).map(|place| outline.endpoint(place)));
+        let endpoints = outline.endpoints();
         let bandwidths = Vec::from_iter(
             endpoints.iter().map(|&it| view.placement.bandwidth_of(it, view.topology, view.links)),
         );
-        let (rings, hop) = (outline.rings() as usize, outline.hop());
+        let (rings, [lead, hop]) = (outline.rings() as usize, outline.lead_and_hop());
         let plan_stage = |stage: Stage| {
             let walk = Walk {
                 view,
                 fabric,
                 entry,
                 now,
-                endpoints: &endpoints,
+                endpoints,
                 uses: &mut self.0,
                 seats: vec![Seat::default(); endpoints.len() * rings],
                 hosts: vec![0.0; endpoints.len()],
                 rings,
                 hop: hop.0 as f64,
                 is_one_step: stage.steps.len() == 1,
+                share_of_wait: if stage.is_ring && rings > 1 { 0.5 } else { 1.0 },
                 used: Vec::new(),
                 used_in_step: Vec::new(),
                 sendings: Vec::new(),
@@ -104,7 +108,7 @@ impl Planner {
             };
             walk.through(&stage, outline, &bandwidths)
         };
-        Plan { lead: outline.lead(), hop, stages: outline.stages().into_iter().map(plan_stage).collect() }
+        Plan { lead, hop, stages: outline.stages().into_iter().map(plan_stage).collect() }
     }
 }
 
@@ -117,6 +121,8 @@ struct Sums {
     /// The longest latency, and the longest of those that cross the fabric.
     latency: f64,
     fabric_latency: f64,
+    /// That of the first to cross the fabric, or else of the first.
+    line: Option<Line>,
 }
 
 struct Walk<'a, 'w> {
@@ -134,6 +140,9 @@ struct Walk<'a, 'w> {
     hop: f64,
     /// If so, nobody needs to know which rank ends when, and so its messages are not kept. They may be very many.
     is_one_step: bool,
+    /// Of the time that a message's resources take for others of its step, that which it waits. Rings that share ports drift
+    /// apart, so a block is behind half of the others.
+    share_of_wait: f64,
     uses: &'w mut [Use],
     used: Vec<u32>,
     used_in_step: Vec<u32>,
@@ -160,7 +169,7 @@ impl Walk<'_, '_> {
         if self.is_one_step {
             time = time.max(busy + self.sums.latency + work);
         } else if stage.is_ring {
-            time = self.time_of_ring(time, busy, steps);
+            time = self.time_of_ring(time, busy, steps, outline.groups());
         }
         let busy = busy * repeats;
         // All steps but the last go at the pace of the slowest thing in them. The last is its transfer and its tail.
@@ -174,9 +183,10 @@ impl Walk<'_, '_> {
         self.used.sort_unstable();
         let (loads, class) = (self.used.iter().map(load).collect(), self.view.classes[self.entry.index()]);
         StagePlan {
-            demand: Rc::new(Demand { loads, bytes, most: bytes / flowing, class }),
+            demand: Demand::new(loads, bytes, bytes / flowing, class),
             tail: Time((self.sums.latency + work).min(time - flowing) as u64),
             least: Time(time as u64),
+            line: self.sums.line.filter(|_| self.is_one_step),
             travel: match self.sums.by_nics > 0.0 {
                 true => Travel { latency: self.sums.fabric_latency * steps, whole: time },
                 false => Travel::default(),
@@ -190,10 +200,15 @@ impl Walk<'_, '_> {
 
     /// A block takes each link of its ring in turn, so a step takes the mean link's time, unless a resource is `busy` for longer, or a
     /// rank is.
-    fn time_of_ring(&self, first_step: f64, busy: f64, steps: f64) -> f64 {
-        let of_ring =
-            |ring| self.seats[ring..].iter().step_by(self.rings).map(|it| it.heard_at + it.work).sum::<f64>();
-        let mean = (0..self.rings).map(of_ring).fold(0.0, f64::max) / self.hosts.len() as f64;
+    fn time_of_ring(&self, first_step: f64, busy: f64, steps: f64, groups: usize) -> f64 {
+        let sum =
+            |seats: &[Seat]| seats.iter().step_by(self.rings).map(|it| it.heard_at + it.work).sum::<f64>();
+        let groups = self.seats.chunks(self.seats.len() / groups);
+        let means = groups.flat_map(|seats| {
+            (0..self.rings).map(move |ring| sum(&seats[ring..]) * self.rings as f64 / seats.len() as f64)
+        });
+        let mean = means.fold(0.0, f64::max);
+        let first_step = first_step.max(busy + self.sums.fabric_latency);
         let own = self.latest(|seat| seat.sent_at.max(seat.work)) + self.hop;
         let shared = self
             .latest(|seat| seat.work * self.rings as f64)
@@ -238,11 +253,15 @@ impl Walk<'_, '_> {
         let gateway = self.view.servers.through_switch(from, to);
         let first = gateway.map(|gateway| self.fabric.through_switch([from, gateway], size, &mut self.loads));
         if let Some(only) = first.filter(|_| gateway == Some(to)) {
+            self.sums.line = self.sums.line.or_else(|| Line::of([from, to], true, self.entry, self.view));
             return only;
         }
         let ends = [gateway.unwrap_or(from), to];
         let parcel = Parcel { ends, entry: self.entry, size, number: self.sums.by_nics as u32 };
         let last = self.fabric.between_nics(parcel, self.now, &mut self.loads);
+        if self.sums.by_nics == 0.0 {
+            self.sums.line = Line::of(ends, false, self.entry, self.view);
+        }
         self.sums.by_nics += 1.0;
         self.sums.fabric_latency = self.sums.fabric_latency.max(last.latency);
         first.map_or(last, |first| Leg {
@@ -264,7 +283,7 @@ impl Walk<'_, '_> {
         }
     }
 
-    /// A resource carries a step's messages side by side, so all of them end with the last.
+    /// A resource carries a step's messages side by side, so they end with the last.
     fn end_step(&mut self) {
         for resource in self.used_in_step.drain(..) {
             let own = &mut self.uses[resource as usize];
@@ -277,7 +296,8 @@ impl Walk<'_, '_> {
         }
         for Sending { to, loads, left_at, latency } in self.sendings.drain(..) {
             let ends = self.loads[loads].iter().map(|&(resource, _)| self.uses[resource as usize].free_at);
-            self.seats[to].heard_at = self.seats[to].heard_at.max(ends.fold(left_at, f64::max) + latency);
+            let wait = (ends.fold(left_at, f64::max) - left_at) * self.share_of_wait;
+            self.seats[to].heard_at = self.seats[to].heard_at.max(left_at + wait + latency);
         }
         self.loads.clear();
         for seat in &mut self.seats {

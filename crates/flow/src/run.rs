@@ -27,7 +27,7 @@ pub fn run(view: View) -> Result<Ending, Impossible> {
     let mut run = Run { world, roles };
     run.go()?;
     let Run { mut world, roles } = run;
-    let mut hangs = !world.solver.is_idle();
+    let mut hangs = world.outlasts_time || !world.solver.is_idle();
     for (entry, role) in roles.iter().flatten() {
         let pattern = &view.traffic[entry.index()];
         hangs |= pattern.is_waiting(role);
@@ -87,7 +87,10 @@ impl<'a> Run<'a> {
     fn handle(&mut self, event: Event) -> Result<(), Impossible> {
         let traffic = self.world.view.traffic;
         match event {
-            Event::Timer { at, entry, tag } => self.on_timer(at, entry, tag)?,
+            Event::Timer { at, entry, tag } => {
+                let (role, mut host) = self.role(at, entry)?;
+                traffic[entry.index()].on_timer(role, tag, &mut host)?;
+            }
             Event::Ready(id) => self.world.on_message_ready(id),
             Event::Arrived(id) => {
                 if let Some(message) = self.world.on_message_arrived(id)
@@ -107,19 +110,18 @@ impl<'a> Run<'a> {
                 }
             }
             Event::Stage(id) => {
-                if let Some((entry, members)) = self.world.on_stage(id) {
-                    members.into_iter().try_for_each(|(at, timer)| self.on_timer(at, entry, timer))?;
+                let Some(ended) = self.world.on_stage(id) else { return Ok(()) };
+                let pattern = &traffic[ended.entry.index()];
+                for (at, tag) in ended.members {
+                    let (role, mut host) = self.role(at, ended.entry)?;
+                    match ended.source {
+                        Some(source) => pattern.on_message(role, source, tag, &mut host)?,
+                        None => pattern.on_timer(role, tag, &mut host)?,
+                    }
                 }
             }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn on_timer(&mut self, at: u32, entry: EntryId, tag: u32) -> Result<(), Impossible> {
-        let pattern = &self.world.view.traffic[entry.index()];
-        let (role, mut host) = self.role(at, entry)?;
-        pattern.on_timer(role, tag, &mut host)
     }
 
     #[inline]

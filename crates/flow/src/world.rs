@@ -9,6 +9,7 @@ use crate::calendar::Calendar;
 use crate::doubts::Doubts;
 use crate::fabric::Fabric;
 use crate::gatherings::Gatherings;
+use crate::lines::Lines;
 use crate::messages::Messages;
 use crate::solver::Solver;
 
@@ -59,11 +60,14 @@ pub struct Progress {
 pub struct World<'a> {
     pub view: View<'a>,
     pub now: Time,
+    /// Whether anything has been put off beyond the end of virtual time.
+    pub outlasts_time: bool,
     pub calendar: Calendar<Event>,
     pub fabric: Fabric<'a>,
     pub solver: Solver<Cargo>,
     pub endpoints: Vec<Endpoint>,
     pub entries: Vec<Progress>,
+    pub lines: Lines,
     pub messages: Messages,
     pub gatherings: Gatherings,
     pub doubts: Doubts,
@@ -82,10 +86,12 @@ impl<'a> World<'a> {
         Self {
             view,
             now: Time::ZERO,
+            outlasts_time: false,
             calendar: Calendar::default(),
             solver: Solver::new(&fabric.resources.capacities()),
             endpoints: (0..numbering.count()).map(|position| endpoint(numbering.nth(position))).collect(),
             entries: view.traffic.iter().map(|_| Progress::default()).collect(),
+            lines: Lines::default(),
             messages: Messages::default(),
             gatherings: Gatherings::new(&fabric),
             doubts: Doubts::new(view),
@@ -95,7 +101,9 @@ impl<'a> World<'a> {
 
     #[inline]
     pub fn schedule(&mut self, delay: Time, event: Event) {
-        self.calendar.push(self.now.saturating_add(delay), event);
+        let time = self.now.saturating_add(delay);
+        self.outlasts_time |= time == Time::MAX;
+        self.calendar.push(time, event);
     }
 
     /// Starts a flow that has this `share` of its bytes still to go.

@@ -33,6 +33,9 @@ const PERMUTATION: &str =
 const EXPERTS: &str = "traffic = [{ kind = 'training', layers = 2, hidden = 512, sequence = 512, batch = 64, feed_forward = 256, \
     experts = 16, expert_skew = 1.0, overlap = ['data', 'expert'], parallel = { expert = 16, pipeline = 2 } }]";
 
+const DENSE: &str = "traffic = [{ kind = 'training', layers = 4, hidden = 512, sequence = 1024, batch = 16, schedule = 'dualpipe', \
+    sharding = 'optimizer', stragglers = { count = 2, slowdown = 3.0 }, parallel = { tensor = 2, context = 2, pipeline = 2, data = 4 } }]";
+
 /// [`SITE`], with each of these lines in place of the one that has its key.
 struct Design(TempDir);
 
@@ -73,8 +76,10 @@ impl Design {
             let error = 100.0
                 * (estimate["traffic"][nth][key].as_f64().unwrap() / exact[key].as_f64().unwrap() - 1.0);
             assert!(error.abs() < percent, "{name}: entry {nth} is out by {error:.1}%");
-            for key in ["collective_count", "collective_bytes", "send_bytes", "computing_ps"] {
-                assert_eq!(estimate["traffic"][nth][key], exact[key], "{name}: {key}");
+            for key in ["collective_count", "collective_bytes", "send_bytes", "computing_ps", "bubble_ps"] {
+                let [ours, theirs] =
+                    [&estimate["traffic"][nth], exact].map(|it| it[key].as_f64().unwrap_or(0.0));
+                assert!((ours - theirs).abs() <= 1e-5 * theirs, "{name}: {key} is {ours}, and not {theirs}");
             }
         }
     }
@@ -104,9 +109,15 @@ fn each_kind_of_traffic_is_near_its_packets() {
             "traffic = [{{ kind = 'alltoall', size = '128KiB', name = 'a' }}, {{ kind = 'alltoall', size = '128KiB', {keys} }}]"
         )
     };
-    let cases: [(&str, &[&str]); 9] = [
+    let cases: [(&str, &[&str]); 12] = [
         ("forwarded tokens", &[]),
         ("skewed experts", &[EXPERTS]),
+        ("teams with stragglers", &[DENSE]),
+        (
+            "the same, rank by rank",
+            &[&DENSE.replace("}]", ", name = 'a' }, { kind = 'alltoall', size = '64KiB', after = 'a' }]")],
+        ),
+        ("two jobs on the same connections", &[NO_SERVERS, FULL_TREE, &two("start = '100us'")]),
         ("a broadcast", &["traffic = [{ kind = 'collective', operation = 'broadcast', size = '4MiB' }]"]),
         ("lone messages", &[NO_SERVERS, CREDITS, PERMUTATION]),
         ("a host's costs", &[NO_SERVERS, "host = { message_overhead = '100us' }"]),
@@ -238,13 +249,14 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
         )
     };
     let in_network = "traffic = [{ kind = 'allreduce', size = '1MiB', algorithm = 'in-network' }]";
-    let cases: [(&str, &[&str]); 9] = [
+    let cases: [(&str, &[&str]); 10] = [
         ("links.loss", &[&links("loss = 1e-4")]),
         ("links.slow", &[&links("slow = [{ router = 0, bit_error_rate = 1e-9 }]")]),
         ("router.buffer", &[&CREDITS.replace("128KiB", "8KiB")]),
         ("router.queue", &["router = { kind = 'ethernet', delay = '300ns', queue = '9KiB' }"]),
         ("routing.kind", &[&CREDITS.replace("adaptive", "ugal")]),
         ("router.reduction", &[&CREDITS.replace("buffer", "reduction = true, buffer"), in_network]),
+        ("faults", &["faults = [{ kind = 'link-down', routers = [0, 4], at = '1us', silent = true }]"]),
         ("circuits", &["circuits = [{ connect = [[0, 4]] }]"]),
         ("faults.0.kind", &[CREDITS, "faults = [{ kind = 'duplicate-credit', router = 0, at = '1us' }]"]),
         ("expect.0.figure", &["expect = [{ figure = 'message_latency_ps.p99', at_most = '1s' }]"]),

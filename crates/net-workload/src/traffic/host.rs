@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
 
-use super::job::outline::Gathering;
+use super::job::outline::{Gathering, Meeting};
 use crate::ids::EndpointId;
 use crate::reduction::Contribution;
 
@@ -74,9 +74,19 @@ pub trait Host {
         false
     }
 
-    /// Takes a rank's whole part in the collective with this first `tag`, and sets off the `timer` when that has ended.
+    /// Takes a rank's whole part in a collective, and sets off the `timer` when that has ended.
     #[doc(hidden)]
-    fn gather(&mut self, _gathering: &Gathering, _tag: u32, _timer: u32) {}
+    fn gather(&mut self, _gathering: &Gathering, _meeting: Meeting, _timer: u32) {}
+
+    /// Whether one rank may act for its team.
+    #[doc(hidden)]
+    fn takes_teams(&self) -> bool {
+        false
+    }
+
+    /// Sends what each rank of such a team has for another team. Its leader gets one message, when all have come.
+    #[doc(hidden)]
+    fn send_convoy(&mut self, _convoy: &Gathering, _to: EndpointId, _tag: u32) {}
 
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);

@@ -90,11 +90,6 @@ impl<'a> View<'a> {
         }
     }
 
-    /// How long a sender waits before it sends a lost packet again.
-    pub fn timeout(&self) -> Time {
-        self.network.transport.retransmit_after
-    }
-
     /// How long a lone packet of so many wire `bytes` takes over these links.
     pub fn transit(&self, path: &[LinkKind], bytes: Bytes) -> Time {
         let stages = path.iter().map(|&link| Stage { link, rate: self.links[link].bandwidth, ahead: 0 });
@@ -131,6 +126,12 @@ impl<'a> View<'a> {
     /// The entries that wait for this one there, each with that pause.
     pub fn followers(&self, entry: EntryId, endpoint: EndpointId) -> Vec<(EntryId, Time)> {
         start::followers(entry, endpoint, self.network).collect()
+    }
+
+    /// Whether an entry neither follows another nor is followed.
+    pub fn stands_alone(&self, entry: EntryId) -> bool {
+        let scopes = &self.network.traffic_scopes;
+        scopes[entry.index()].after.is_none() && scopes.iter().all(|scope| scope.after != Some(entry.index()))
     }
 
     /// Whether what begins at this time is in the measuring window.

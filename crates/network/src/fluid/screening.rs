@@ -1,9 +1,13 @@
 //! What flows can't know of a design. `docs/estimates.md` has the errors that were measured for each.
 
-use warpsim_model::{Bytes, Invalid, Screening, Warning};
+use std::ops::Range;
+
+use warpsim_model::{Bytes, Invalid, Screening, Time, Warning};
 
 use super::{Spreading, View};
 use crate::ethernet::switch::design::Buffer;
+use crate::ids::PortId;
+use crate::layout::placement::Node;
 use crate::report::bottleneck::{ENOUGH_CREDIT, credit_rate};
 use crate::scenario::Queueing;
 
@@ -100,6 +104,7 @@ impl View<'_> {
         let spots = [
             (links.given.loss > 0.0, "links.loss", "packets that links corrupt"),
             (has_errors, errors_key, "packets that links corrupt"),
+            (self.has_unnoticed_outage(), "faults", "a link that loses packets and is never noticed"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),
             (network.forest.len() > 0, "router.reduction", "switches that reduce"),
             (!network.deadlock.is_rule_built_in, "routing.kind", "a routing rule of your own"),
@@ -112,6 +117,16 @@ impl View<'_> {
             network.faults.bugs.first().map(|nth| (format!("faults.{nth}.kind"), "a design bug".to_owned()))
         };
         spot.or_else(bug).or_else(|| self.small_buffer())
+    }
+
+    fn has_unnoticed_outage(&self) -> bool {
+        let is_unnoticed = |(node, port, outages): (Node, PortId, &[Range<Time>])| match node {
+            Node::Router(router) if port.0 < self.topology.ports(router) => {
+                outages.iter().any(|outage| self.detours.is_live(router, port, outage.start))
+            }
+            _ => false,
+        };
+        self.network.hello.is_none() && self.outages().any(is_unnoticed)
     }
 
     fn small_buffer(&self) -> Option<(String, String)> {

@@ -65,14 +65,24 @@ impl Account {
         }
     }
 
+    /// Counts a leader's collective for so many other groups of its team.
+    pub fn add_groups(&mut self, groups: u32) {
+        self.collectives += u64::from(groups);
+    }
+
     pub fn close(&self, has_finished: bool, tally: &mut Tally) {
+        self.close_for(self.computed, true, has_finished, tally);
+    }
+
+    /// The same for one of the ranks of a team, which has `computed` for so long.
+    pub fn close_for(&self, computed: Time, is_leader: bool, has_finished: bool, tally: &mut Tally) {
         self.timings.close(tally);
         tally.maxima.at(END).record(self.latest.0);
         tally.maxima.at(BEGINNING).record(self.began.map_or(0, |time| !time.0));
         for (figure, value) in [
-            (Figure::ComputedHigh, self.computed.0 >> 32),
-            (Figure::ComputedLow, self.computed.0 % (1 << 32)),
-            (Figure::Collectives, self.collectives),
+            (Figure::ComputedHigh, computed.0 >> 32),
+            (Figure::ComputedLow, computed.0 % (1 << 32)),
+            (Figure::Collectives, if is_leader { self.collectives } else { 0 }),
             (Figure::CollectiveBytes, self.collective_bytes),
             (Figure::Sends, self.sends),
             (Figure::SendBytes, self.send_bytes),

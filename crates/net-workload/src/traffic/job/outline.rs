@@ -1,4 +1,4 @@
-//! A whole collective at once, for a host that estimates its time and sends none of its messages.
+//! Many messages at once, for a host that estimates their time and sends none of them.
 
 use std::ops::Range;
 
@@ -16,32 +16,64 @@ use crate::ids::EndpointId;
 use crate::layout::servers::Servers;
 use crate::traffic::members::Members;
 
-/// One group's collective. Two of an entry that are equal send the same messages.
+/// Messages that a host takes together. Two of an entry that are equal have the same messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Gathering {
-    collective: Collective,
-    group: Group,
-    /// See [`Program::sizing`].
-    sizing: u8,
+pub struct Gathering(Kind);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Kind {
+    /// That of one group, or of all that its ranks' [teams](Program::teams) have beside it. See [`Program::sizing`].
+    Collective { collective: Collective, group: Group, sizing: u8, has_teams: bool },
+    /// A message from each rank of one leader's team to its partner in another's.
+    Convoy { leaders: [u32; 2], size: Bytes },
+}
+
+/// Who takes part in a collective.
+#[derive(Clone, Copy)]
+pub struct Meeting {
+    /// It is the same at each rank, and differs from that of any other which is under way.
+    pub key: [u32; 4],
+    /// How many come to it.
+    pub ranks: u32,
 }
 
 impl Gathering {
     /// There is none for an operation that lets some ranks finish before others have begun.
     #[inline]
-    pub(super) fn of(collective: Collective, group: Group, sizing: u8) -> Option<Self> {
+    pub(super) fn of(collective: Collective, group: Group, sizing: u8, has_teams: bool) -> Option<Self> {
         use Operation::*;
         let awaits_all =
             matches!(collective.operation, Allreduce | Allgather | ReduceScatter | Alltoall | Barrier);
-        (awaits_all && collective.ranks > 1).then_some(Self { collective, group, sizing })
+        (awaits_all && collective.ranks > 1).then_some(Self(Kind::Collective {
+            collective,
+            group,
+            sizing,
+            has_teams,
+        }))
     }
 
-    pub fn ranks(&self) -> u32 {
-        self.collective.ranks
+    pub(super) fn convoy(leaders: [u32; 2], size: Bytes) -> Self {
+        Self(Kind::Convoy { leaders, size: size.max(Bytes(1)) })
     }
 
-    /// With its first tag, these tell it from all others that are under way.
-    pub fn group(&self) -> [u32; 3] {
-        [self.group.first, self.group.stride, self.collective.ranks]
+    pub(super) fn outline<'a, P: Program>(self, job: Setting<'a, P>) -> Box<dyn Outline + 'a> {
+        let teams = job.program.teams();
+        match self.0 {
+            Kind::Collective { collective, group, sizing, has_teams } => {
+                let groups =
+                    teams.filter(|_| has_teams).map_or(vec![group], |teams| teams.groups_beside(group));
+                let ranks = groups
+                    .iter()
+                    .flat_map(|&it| (0..collective.ranks).map(move |place| job.program.member(it, place)));
+                let endpoints = ranks.map(|rank| job.members.at(rank)).collect();
+                Box::new(Collectives { collective, groups, sizing, endpoints, job })
+            }
+            Kind::Convoy { leaders, size } => {
+                let ranks =
+                    teams.into_iter().flat_map(|teams| leaders.into_iter().flat_map(|it| teams.team(it)));
+                Box::new(Convoy { endpoints: ranks.map(|rank| job.members.at(rank)).collect(), size })
+            }
+        }
     }
 }
 
@@ -55,7 +87,7 @@ pub struct Stage {
 /// What a rank does in one step of one of its rings.
 pub struct Action<'a> {
     pub ring: u32,
-    /// By the receivers' places in the group.
+    /// By the receivers' places.
     pub messages: &'a [(u32, Bytes)],
     /// The step lasts so long at least, and so much longer than the wait for its messages.
     pub sending: Time,
@@ -64,25 +96,33 @@ pub struct Action<'a> {
 
 /// All that a [`Gathering`] does.
 pub trait Outline {
-    /// How long after a rank's start its first messages leave.
-    fn lead(&self) -> Time;
+    /// By place. Each group has a run of the places.
+    fn endpoints(&self) -> &[EndpointId];
 
-    /// The pause between two steps.
-    fn hop(&self) -> Time;
+    fn groups(&self) -> usize {
+        1
+    }
 
-    /// How many rings go through the steps side by side. It is 1 for most algorithms.
-    fn rings(&self) -> u32;
+    /// How many rings of a group go through the steps side by side, at most.
+    fn rings(&self) -> u32 {
+        1
+    }
 
-    fn endpoint(&self, place: u32) -> EndpointId;
+    /// How long after a rank's start its first messages leave, and the pause between two steps.
+    fn lead_and_hop(&self) -> [Time; 2] {
+        [Time::ZERO; 2]
+    }
 
-    fn stages(&self) -> Vec<Stage>;
+    fn stages(&self) -> Vec<Stage> {
+        vec![Stage { steps: 0..1, is_ring: false }]
+    }
 
     /// Gives `each` what the rank at a `place`, whose links have this `bandwidth`, does in a step.
     fn act(&self, place: u32, step: u32, bandwidth: Bandwidth, each: &mut dyn FnMut(Action));
 }
 
-pub(super) struct JobOutline<'a, P> {
-    pub gathering: Gathering,
+/// What an outline needs of its job.
+pub(super) struct Setting<'a, P> {
     pub program: &'a P,
     pub members: &'a Members,
     pub groups: &'a Groups,
@@ -92,37 +132,70 @@ pub(super) struct JobOutline<'a, P> {
     pub servers: &'a Servers,
 }
 
-impl<P> JobOutline<'_, P> {
-    /// Each ring's share of the collective, and a rank's seat in it.
-    fn shares(&self, place: u32) -> Vec<(Collective, Option<Seat>)> {
-        let Gathering { collective, group, .. } = self.gathering;
-        let Some(seats) = self.groups.seats(&collective, group, place) else {
-            return vec![(collective, None)];
-        };
-        let rings = seats.len() as u32;
-        (0..).zip(seats).map(|(ring, seat)| (collective.shared_among(rings, ring), seat)).collect()
+/// Its senders, and then their receivers.
+struct Convoy {
+    endpoints: Vec<EndpointId>,
+    size: Bytes,
+}
+
+impl Outline for Convoy {
+    fn endpoints(&self) -> &[EndpointId] {
+        &self.endpoints
+    }
+
+    fn act(&self, place: u32, _: u32, _: Bandwidth, each: &mut dyn FnMut(Action)) {
+        let senders = self.endpoints.len() as u32 / 2;
+        if place < senders {
+            each(Action {
+                ring: 0,
+                messages: &[(senders + place, self.size)],
+                sending: Time::ZERO,
+                work: Time::ZERO,
+            });
+        }
     }
 }
 
-impl<P: Program> Outline for JobOutline<'_, P> {
-    fn lead(&self) -> Time {
-        self.gathering.collective.lead(self.costs, self.library)
+/// The same collective in each of some groups.
+struct Collectives<'a, P> {
+    collective: Collective,
+    groups: Vec<Group>,
+    sizing: u8,
+    endpoints: Vec<EndpointId>,
+    job: Setting<'a, P>,
+}
+
+impl<P> Collectives<'_, P> {
+    /// Each ring's share of the collective, and a rank's seat in it.
+    fn shares(&self, group: Group, place: u32) -> Vec<(Collective, Option<Seat>)> {
+        let Some(seats) = self.job.groups.seats(&self.collective, group, place) else {
+            return vec![(self.collective, None)];
+        };
+        let rings = seats.len() as u32;
+        (0..).zip(seats).map(|(ring, seat)| (self.collective.shared_among(rings, ring), seat)).collect()
+    }
+}
+
+impl<P: Program> Outline for Collectives<'_, P> {
+    fn endpoints(&self) -> &[EndpointId] {
+        &self.endpoints
     }
 
-    fn hop(&self) -> Time {
-        self.library.map_or(Time::ZERO, |library| library.hop(&self.gathering.collective))
+    fn groups(&self) -> usize {
+        self.groups.len()
     }
 
     fn rings(&self) -> u32 {
-        self.shares(0).len() as u32
+        self.groups.iter().map(|&group| self.shares(group, 0).len() as u32).max().unwrap_or(1)
     }
 
-    fn endpoint(&self, place: u32) -> EndpointId {
-        self.members.at(self.program.member(self.gathering.group, place))
+    fn lead_and_hop(&self) -> [Time; 2] {
+        let Setting { costs, library, .. } = self.job;
+        [self.collective.lead(costs, library), library.map_or(Time::ZERO, |it| it.hop(&self.collective))]
     }
 
     fn stages(&self) -> Vec<Stage> {
-        let (collective, mut stages, mut first) = (self.shares(0)[0].0, Vec::new(), 0);
+        let (collective, mut stages, mut first) = (self.shares(self.groups[0], 0)[0].0, Vec::new(), 0);
         for (_, phase) in collective.phases() {
             let steps = first..first + phase.steps();
             first = steps.end;
@@ -144,30 +217,29 @@ impl<P: Program> Outline for JobOutline<'_, P> {
     }
 
     fn act(&self, place: u32, step: u32, bandwidth: Bandwidth, each: &mut dyn FnMut(Action)) {
-        let Gathering { collective, group, sizing } = self.gathering;
-        let (rank, server) =
-            (self.program.member(group, place), self.servers.server_of(self.endpoint(place)));
-        let mut messages = Vec::new();
-        for (ring, (share, seat)) in (0..).zip(self.shares(place)) {
-            let Some(step) = share.step(seat.map_or(place, |seat| seat.position), step) else { continue };
+        let (Setting { program, costs, library, slices, servers, .. }, collective) =
+            (&self.job, &self.collective);
+        let (group, own) = (self.groups[(place / collective.ranks) as usize], place % collective.ranks);
+        let server_at = |place: u32| servers.server_of(self.endpoints[place as usize]);
+        let (rank, server, mut messages) = (program.member(group, own), server_at(place), Vec::new());
+        for (ring, (share, seat)) in (0..).zip(self.shares(group, own)) {
+            let Some(step) = share.step(seat.map_or(own, |seat| seat.position), step) else { continue };
             messages.clear();
             messages.extend(step.messages().map(|(peer, size)| {
                 let peer = seat.map_or(peer, |seat| seat.successor);
-                let planned = Planned { task: 0, places: [place, peer], size };
-                (peer, self.program.size_by(sizing, rank, planned).max(Bytes(1)))
+                let planned = Planned { task: 0, places: [own, peer], size };
+                (place - own + peer, program.size_by(self.sizing, rank, planned).max(Bytes(1)))
             }));
-            let sending = match self.library {
-                _ if collective.is_sliced() => self.slices.pace(&collective, step.size, bandwidth),
+            let sending = match library {
+                _ if collective.is_sliced() => slices.pace(collective, step.size, bandwidth),
                 Some(library) => {
                     let mut sent = Sent::default();
-                    for &(peer, size) in &messages {
-                        sent.add(size, self.servers.server_of(self.endpoint(peer)) == server);
-                    }
-                    library.sending(&collective, &sent)
+                    messages.iter().for_each(|&(peer, size)| sent.add(size, server_at(peer) == server));
+                    library.sending(collective, &sent)
                 }
                 None => Time::ZERO,
             };
-            each(Action { ring, messages: &messages, sending, work: step.work(self.costs) });
+            each(Action { ring, messages: &messages, sending, work: step.work(costs) });
         }
     }
 }

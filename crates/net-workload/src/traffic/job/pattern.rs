@@ -7,7 +7,7 @@ use super::account::{self, Extent};
 use super::description;
 use super::groups::Groups;
 use super::library::{self, gpu::Gpu};
-use super::outline::{Gathering, JobOutline, Outline};
+use super::outline::{Gathering, Outline, Setting};
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
 use super::slices::Slices;
@@ -129,11 +129,18 @@ impl<P: Program> Pattern for Job<P> {
     type State = Ranks<P::Progress>;
 
     fn start(&self, host: &mut dyn Host) -> Option<Self::State> {
-        let mut ranks = self.ranks_at(host.me()).zip(0..).map(|(number, slot)| {
+        let teams = self.program.teams().filter(|_| host.takes_teams());
+        let acting = self.ranks_at(host.me()).filter(|&number| teams.is_none_or(|teams| teams.leads(number)));
+        let mut ranks = acting.zip(0..).map(|(number, slot)| {
             if let Some(idle) = self.program.idle_time(number) {
                 host.set_timer(self.extent.start + idle, slot);
             }
-            Rank::new(number, self.program.begin(number))
+            let mut rank = Rank::new(number, self.program.begin(number));
+            if teams.is_some() {
+                rank.is_leader = true;
+                self.program.lead(rank.progress_mut());
+            }
+            rank
         });
         Some(Ranks { first: ranks.next()?, others: ranks.collect() })
     }
@@ -179,8 +186,15 @@ impl<P: Program> Pattern for Job<P> {
 
     fn finish(&self, ranks: &Self::State, tally: &mut Tally) {
         for rank in ranks.iter() {
-            rank.account.close(rank.has_finished(), tally);
-            self.program.close(rank.progress(), tally);
+            let Some(teams) = self.program.teams().filter(|_| rank.is_leader) else {
+                rank.account.close(rank.has_finished(), tally);
+                self.program.close(rank.progress(), tally);
+                continue;
+            };
+            for member in teams.team(rank.number()) {
+                let computed = self.program.close_for(member, rank.progress(), tally).unwrap_or_default();
+                rank.account.close_for(computed, member == rank.number(), rank.has_finished(), tally);
+            }
         }
     }
 }
@@ -239,7 +253,7 @@ impl<P: Program> Workload for Job<P> {
     fn outline<'a>(&'a self, gathering: Gathering, servers: &'a Servers) -> Option<Box<dyn Outline + 'a>> {
         let Self { program, members, groups, costs, .. } = self;
         let (library, slices) = (self.library.as_ref(), self.slices);
-        Some(Box::new(JobOutline { gathering, program, members, groups, costs, library, slices, servers }))
+        Some(gathering.outline(Setting { program, members, groups, costs, library, slices, servers }))
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {

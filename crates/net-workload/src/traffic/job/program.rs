@@ -5,6 +5,7 @@ use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
 use super::split::Split;
+use super::transformer::grid::Grid;
 use crate::state::State;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::slots::LOCAL;
@@ -19,6 +20,14 @@ pub trait Program: Send + Sync {
     type Progress: State;
 
     fn begin(&self, rank: u32) -> Self::Progress;
+
+    /// Its ranks, if they form teams for each of which one can act.
+    fn teams(&self) -> Option<&Grid> {
+        None
+    }
+
+    /// Has a leader that has yet to begin act for its team.
+    fn lead(&self, _progress: &mut Self::Progress) {}
 
     /// Takes a task that waits for no other, if there is one. It has a number that none under way at the rank has.
     fn next(&self, rank: u32, progress: &mut Self::Progress) -> Option<(u32, Task)>;
@@ -88,6 +97,11 @@ pub trait Program: Send + Sync {
 
     /// Adds what a rank has measured by itself, at the end of the run.
     fn close(&self, _progress: &Self::Progress, _tally: &mut Tally) {}
+
+    /// The same for one of the ranks of a team, given its leader's progress. It returns how long that rank has computed.
+    fn close_for(&self, _rank: u32, _progress: &Self::Progress, _tally: &mut Tally) -> Option<Time> {
+        None
+    }
 
     /// Finds the bubble in the time that its ranks do not compute, and what the rest is due to.
     fn divide(&self, _split: &mut Split, _totals: &Totals) {}

@@ -11,7 +11,7 @@ use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
 use super::library::gpu::{Gpu, Sent};
-use super::outline::Gathering;
+use super::outline::{Gathering, Meeting};
 use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
 use super::rings::Seat;
 use super::slices::Slices;
@@ -39,6 +39,8 @@ pub const NOTICE_TAGS: u32 = 1 << 29;
 pub struct Rank<Progress> {
     number: u32,
     has_begun: bool,
+    /// Whether it acts for its whole team.
+    pub is_leader: bool,
     progress: Progress,
     /// How many tasks are under way.
     unfinished: u32,
@@ -113,6 +115,7 @@ impl<Progress> Rank<Progress> {
         Self {
             number,
             has_begun: false,
+            is_leader: false,
             progress,
             unfinished: 0,
             tasks: SmallMap::default(),
@@ -255,6 +258,11 @@ impl<P: Program> Turn<'_, P> {
                 Task::Collective { collective, .. } => {
                     self.is_done_at_once(collective.lead(self.costs, self.library), running)
                 }
+                Task::Send { to, size, tag } if self.rank.is_leader => {
+                    let convoy = Gathering::convoy([self.rank.number, to], size);
+                    self.host.send_convoy(&convoy, self.members.at(to), tag);
+                    true
+                }
                 Task::Send { to, size, tag } => {
                     self.send(to, size, tag)?;
                     true
@@ -291,13 +299,22 @@ impl<P: Program> Turn<'_, P> {
 
     /// Has the host take a whole collective, if it is one that can be.
     fn hand_to_host(&mut self, running: Running) -> bool {
-        let Task::Collective { collective, group, first_tag, .. } = running.task else { return false };
-        let sizing = self.program.sizing(running.id, &self.rank.progress);
-        let Some(gathering) = sizing.and_then(|it| Gathering::of(collective, group, it)) else {
+        let Task::Collective { collective, group, first_tag, place } = running.task else { return false };
+        let (teams, sizing) = (
+            self.program.teams().filter(|_| self.rank.is_leader),
+            self.program.sizing(running.id, &self.rank.progress),
+        );
+        let Some(gathering) = sizing.and_then(|it| Gathering::of(collective, group, it, teams.is_some()))
+        else {
             return false;
         };
+        let ranks = teams.map_or(collective.ranks, |teams| teams.leaders_in(group));
+        if let Some(teams) = teams.filter(|_| place == 0) {
+            self.rank.account.add_groups(teams.team_size() * ranks / collective.ranks - 1);
+        }
         self.rank.tasks.entry(running.key, || Running { step: GATHERED, ..running });
-        self.host.gather(&gathering, first_tag, self.tag_for(self.rank.number, running.key));
+        let meeting = Meeting { key: [group.first, group.stride, collective.ranks, first_tag], ranks };
+        self.host.gather(&gathering, meeting, self.tag_for(self.rank.number, running.key));
         true
     }
 

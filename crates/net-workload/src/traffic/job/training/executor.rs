@@ -13,6 +13,7 @@ use super::plan::Training;
 use super::recipe::Sharding;
 use super::schedule::{Order, Pass, Phase, Turn};
 use super::stage::Stage;
+use super::team::Team;
 use crate::traffic::host::Activity;
 use crate::traffic::job::program::{Task, take_tags};
 use crate::traffic::job::transformer::experts::Way;
@@ -48,6 +49,7 @@ pub struct Progress {
     pub rank: u32,
     pub iteration: u32,
     pub clock: Clock,
+    pub team: Option<Box<Team>>,
     /// For the two lanes, the weights and the gradients.
     next_tag: [u32; 4],
     current: Iteration,
@@ -123,7 +125,11 @@ impl Iteration {
 }
 
 impl Training {
-    pub(super) fn next_task(&self, progress: &mut Progress, pace: &dyn Fn() -> Pace) -> Option<(u32, Task)> {
+    pub(super) fn next_task(
+        &self,
+        progress: &mut Progress,
+        pace: &dyn Fn(Work) -> Pace,
+    ) -> Option<(u32, Task)> {
         let next = self.ready_task(progress, pace)?;
         progress.current.open |= 1 << next.0;
         Some(next)
@@ -168,7 +174,7 @@ impl Training {
         &self.stages[self.grid.place(Pipeline, progress.rank) as usize]
     }
 
-    fn ready_task(&self, progress: &mut Progress, pace: &dyn Fn() -> Pace) -> Option<(u32, Task)> {
+    fn ready_task(&self, progress: &mut Progress, pace: &dyn Fn(Work) -> Pace) -> Option<(u32, Task)> {
         if let Some(task) = progress.current.computing.filter(|&task| !progress.current.is_open(task)) {
             match progress.clock.take_debt() {
                 Some(time) => return Some((task, Task::ComputeAtOnce(time))),
@@ -195,7 +201,7 @@ impl Training {
                 return task;
             }
             if !std::mem::replace(&mut progress.current.has_updated, true) && stage.update > 0.0 {
-                return Some(compute(OPTIMISER, Work { own: stage.update, routed: 0.0 }, pace(), progress));
+                return Some(compute(OPTIMISER, Work { own: stage.update, routed: 0.0 }, pace, progress));
             }
             (progress.iteration, progress.current) = (progress.iteration + 1, Iteration::default());
         }
@@ -234,7 +240,7 @@ impl Training {
         lane: u32,
         turn: Turn,
         progress: &mut Progress,
-        pace: &dyn Fn() -> Pace,
+        pace: &dyn Fn(Work) -> Pace,
     ) -> Option<(u32, Task)> {
         let pass = turn[lane as usize]?;
         loop {
@@ -259,7 +265,7 @@ impl Training {
             let id = lane * PARTS + started;
             let task = match (step, started) {
                 (Some(Step { work: Some(_), .. }), 0) if progress.current.computing.is_some() => return None,
-                (Some(step), 0) => step.work.map(|work| compute(id, work, pace(), progress)),
+                (Some(step), 0) => step.work.map(|work| compute(id, work, pace, progress)),
                 (Some(step), part) => step.communications[part as usize - 1].map(|it| {
                     let own = &mut progress.current.lanes[lane as usize];
                     (own.kind, own.way) = (Some(it.kind), it.way);
@@ -368,8 +374,8 @@ impl Training {
     }
 }
 
-fn compute(id: u32, work: Work, pace: Pace, progress: &mut Progress) -> (u32, Task) {
-    let time = Time(pace.time(work).round() as u64);
+fn compute(id: u32, work: Work, pace: &dyn Fn(Work) -> Pace, progress: &mut Progress) -> (u32, Task) {
+    let time = Time(pace(work).time(work).round() as u64);
     progress.current.computing = Some(id);
     progress.clock.begin_computing(time);
     (id, Task::Compute(time))

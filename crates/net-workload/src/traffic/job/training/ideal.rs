@@ -63,7 +63,7 @@ impl Training {
             let (chain, stage, progress) = (&chains[rank / stages], rank % stages, &mut ranks[rank]);
             (end, progress.clock.now) = (now, now);
             finished.into_iter().for_each(|task| self.finish_task(progress, task));
-            while let Some((id, task)) = self.next_task(progress, &|| chain.paces[stage]) {
+            while let Some((id, task)) = self.next_task(progress, &|_| chain.paces[stage]) {
                 let mut finish = |rank, id, time| events.push(Reverse((now + time, rank, Some(id))));
                 match task {
                     Task::Compute(time) | Task::ComputeAtOnce(time) => {

@@ -19,6 +19,7 @@ mod plan;
 mod recipe;
 mod schedule;
 mod stage;
+mod team;
 
 use serde_json::json;
 use warpsim_model::{Bytes, Random, Summary, Time, Warning};
@@ -27,6 +28,7 @@ use self::executor::Progress;
 use self::plan::Training;
 use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
+use super::transformer::grid::Grid;
 use super::transformer::grid::Kind::{self, Context, Data, Expert, Pipeline, Tensor};
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::job::transformer::experts::Way;
@@ -45,6 +47,14 @@ impl Program for Training {
         Progress::of(rank)
     }
 
+    fn teams(&self) -> Option<&Grid> {
+        Some(&self.grid).filter(|grid| grid.team_size() > 1)
+    }
+
+    fn lead(&self, progress: &mut Progress) {
+        progress.team = Some(Box::new(self.team_of(progress.rank)));
+    }
+
     fn begin_turn(&self, progress: &mut Progress, host: &dyn Host) {
         progress.clock.now = host.now();
     }
@@ -54,7 +64,10 @@ impl Program for Training {
     }
 
     fn next(&self, rank: u32, progress: &mut Progress) -> Option<(u32, Task)> {
-        self.next_task(progress, &|| self.pace(rank))
+        match progress.team {
+            Some(_) => self.next_task_of_team(progress),
+            None => self.next_task(progress, &|_| self.pace(rank)),
+        }
     }
 
     fn finish(&self, _: u32, progress: &mut Progress, task: u32) {
@@ -117,10 +130,15 @@ impl Program for Training {
     }
 
     fn close(&self, progress: &Progress, tally: &mut Tally) {
-        let say = self.say(progress.rank);
+        self.close_for(progress.rank, progress, tally);
+    }
+
+    fn close_for(&self, rank: u32, progress: &Progress, tally: &mut Tally) -> Option<Time> {
+        let say = self.say(rank);
         for (kind, lost) in (0..).zip(self.lost(progress)) {
             *tally.sums.at(LOST + kind) += (lost.0 as f64 * say).round() as u64;
         }
+        progress.team.as_ref().map(|team| self.computed_by(rank, team))
     }
 
     fn divide(&self, split: &mut Split, totals: &Totals) {

@@ -88,6 +88,15 @@ pub struct Axis(u32);
 const MIRRORED: u32 = 1 << 31;
 
 impl Axis {
+    pub fn of(group: Group) -> Self {
+        Self(group.stride)
+    }
+
+    /// What it has of another's dimensions, and its mirror.
+    pub fn across(self, other: Self) -> Self {
+        Self(self.0 & (other.0 | MIRRORED))
+    }
+
     pub fn mirrored(self) -> Self {
         Self(self.0 | MIRRORED)
     }

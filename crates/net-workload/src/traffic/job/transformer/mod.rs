@@ -3,6 +3,7 @@
 pub mod experts;
 pub mod grid;
 pub mod presets;
+mod teams;
 
 use schemars::JsonSchema;
 use serde::Deserialize;

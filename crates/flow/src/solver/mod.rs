@@ -3,12 +3,18 @@
 //! A resource is *tight* if its flows would overfill it, each at the rate that it has when alone. Only tight resources make
 //! flows depend on each other, so rates are worked out again only for those that they join to a flow which has come or gone.
 
+mod pruning;
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
 use warpsim_model::Time;
 
+use self::pruning::Known;
 use crate::calendar::Calendar;
 use crate::slab::Slab;
 
@@ -25,16 +31,26 @@ pub type Load = (u32, f32);
 
 /// What a flow asks for. Flows that compete get the same rate.
 pub struct Demand {
-    pub loads: Box<[Load]>,
+    pub loads: Rc<[Load]>,
     pub bytes: f64,
     /// Its rate when it is alone.
     pub most: f64,
     /// A higher one takes all that it can first.
     pub class: u8,
+    /// Among the [`Known`] ones, if it is that.
+    place: Cell<usize>,
+}
+
+impl Demand {
+    pub fn new(loads: Rc<[Load]>, bytes: f64, most: f64, class: u8) -> Rc<Self> {
+        Rc::new(Self { loads, bytes, most, class, place: Cell::new(usize::MAX) })
+    }
 }
 
 struct Flow<T> {
     demand: Rc<Demand>,
+    /// Those of its demand that count.
+    loads: Rc<[Load]>,
     cargo: T,
     /// No other flow with its number has this.
     life: u32,
@@ -87,6 +103,7 @@ pub struct Solver<T> {
     resources: Vec<Resource>,
     flows: Slab<Flow<T>>,
     lives: u32,
+    known: Known,
     alarms: Calendar<u32>,
     /// The resources whose flows need new rates, by when.
     changed: Vec<u32>,
@@ -100,8 +117,8 @@ impl<T: Copy> Solver<T> {
     pub fn new(capacities: &[f64]) -> Self {
         let resources =
             capacities.iter().map(|&capacity| Resource { capacity, ..Resource::default() }).collect();
-        let (flows, lives, alarms, changed, open, ringing) = Default::default();
-        Self { resources, flows, lives, alarms, changed, due: Time::MAX, open, ringing }
+        let (flows, lives, known, alarms, changed, open, ringing) = Default::default();
+        Self { resources, flows, lives, known, alarms, changed, due: Time::MAX, open, ringing }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -114,10 +131,17 @@ impl<T: Copy> Solver<T> {
 
     /// Starts a flow that has this `share` of its bytes still to go.
     pub fn start(&mut self, demand: Rc<Demand>, share: f64, cargo: T, now: Time) {
+        let loads =
+            self.known.loads_of(&demand).inspect(|loads| self.known.repeat(loads)).unwrap_or_else(|| {
+                self.count_all_loads();
+                self.known.add(&demand);
+                demand.loads.clone()
+            });
         self.lives = self.lives.wrapping_add(1);
-        let (life, left, never) = (self.lives, demand.bytes * share, Time::MAX);
+        let (life, left, most, never) = (self.lives, demand.bytes * share, demand.most, Time::MAX);
         let id = self.flows.insert(Flow {
-            demand: demand.clone(),
+            demand,
+            loads,
             cargo,
             life,
             born: now,
@@ -129,17 +153,41 @@ impl<T: Copy> Solver<T> {
             is_open: false,
             is_fresh: true,
         });
-        let mut tight = None;
-        for &(number, load) in &demand.loads {
+        match self.put_on_resources(id) {
+            Some(number) => self.note_change(number, now, left / most),
+            None => self.set_rate(id, most, now),
+        }
+    }
+
+    /// It returns one of them that is tight, if any is.
+    fn put_on_resources(&mut self, id: u32) -> Option<u32> {
+        let (flow, mut tight) = (&self.flows[id], None);
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
-            resource.wanted += f64::from(load) * demand.most;
+            resource.wanted += f64::from(load) * flow.demand.most;
             resource.live += 1;
-            resource.users.push(User { flow: id, life, load });
+            resource.users.push(User { flow: id, life: flow.life, load });
             tight = if resource.is_tight() { Some(number) } else { tight };
         }
-        match tight {
-            Some(number) => self.note_change(number, now, left / demand.most),
-            None => self.set_rate(id, demand.most, now),
+        tight
+    }
+
+    fn count_all_loads(&mut self) {
+        if self.known.restore() {
+            self.load_afresh();
+        }
+    }
+
+    /// Gives each flow the loads that now count. No rate changes.
+    fn load_afresh(&mut self) {
+        for resource in &mut self.resources {
+            (resource.wanted, resource.live) = (0.0, 0);
+            resource.users.clear();
+        }
+        for id in self.flows.ids() {
+            let flow = &mut self.flows[id];
+            flow.loads = self.known.loads_of(&flow.demand).expect("a flow's demand is known");
+            self.put_on_resources(id);
         }
     }
 
@@ -153,6 +201,7 @@ impl<T: Copy> Solver<T> {
 
     pub fn set_capacity(&mut self, resource: u32, capacity: f64, now: Time) {
         if std::mem::replace(&mut self.resources[resource as usize].capacity, capacity) != capacity {
+            self.count_all_loads();
             self.note_change(resource, now, 0.0);
         }
     }
@@ -202,7 +251,7 @@ impl<T: Copy> Solver<T> {
 
     fn remove(&mut self, id: u32, now: Time) -> Flow<T> {
         let flow = self.flows.remove(id);
-        for &(number, load) in &flow.demand.loads {
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
             let was_tight = resource.is_tight();
             resource.wanted -= f64::from(load) * flow.demand.most;
@@ -223,9 +272,16 @@ impl<T: Copy> Solver<T> {
     }
 
     pub fn solve_if_due(&mut self, now: Time) {
-        if self.due > now {
-            return;
+        if self.due <= now {
+            self.solve(now);
         }
+        if self.changed.is_empty() && self.known.is_worth_pruning(self.resources.len()) {
+            self.known.prune(&Vec::from_iter(self.resources.iter().map(|resource| resource.capacity)));
+            self.load_afresh();
+        }
+    }
+
+    fn solve(&mut self, now: Time) {
         self.due = Time::MAX;
         let (mut open, mut seen) = (std::mem::take(&mut self.open), std::mem::take(&mut self.changed));
         self.gather(&mut open, &mut seen);
@@ -256,7 +312,7 @@ impl<T: Copy> Solver<T> {
             }
             let users = resource.users.iter().map(|user| user.flow);
             open.extend(users.filter(|&id| !std::mem::replace(&mut self.flows[id].is_open, true)));
-            for &(number, _) in open[first..].iter().flat_map(|&id| &self.flows[id].demand.loads) {
+            for &(number, _) in open[first..].iter().flat_map(|&id| self.flows[id].loads.iter()) {
                 let resource = &mut self.resources[number as usize];
                 if !resource.is_seen && resource.is_tight() {
                     resource.is_seen = true;
@@ -312,7 +368,7 @@ impl<T: Copy> Solver<T> {
             return false;
         }
         let rate = rate.min(flow.demand.most);
-        for &(number, load) in &flow.demand.loads {
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
             resource.room -= f64::from(load) * rate;
             resource.open_load -= f64::from(load);
@@ -350,59 +406,4 @@ fn drop_ended<T>(users: &mut Vec<User>, flows: &Slab<Flow<T>>) {
 pub fn rounded(end: Time, start: Time) -> Time {
     let grid = 1 << (((end - start).0 as f64 / PRECISION) as u64).max(1).ilog2();
     end.0.checked_add(grid / 2).map_or(Time::MAX, |time| Time(time & !(grid - 1)))
-}
-
-#[cfg(test)]
-mod tests {
-    use warpsim_model::Random;
-
-    use super::*;
-
-    /// A flow is max-min fair if it has its most, or if a resource is full on which no flow of its class has more, without
-    /// those of lower classes.
-    #[test]
-    fn rates_are_max_min_fair_as_flows_come_and_go() {
-        let (mut random, mut ended, mut limited) = (Random::new(1, 0), Vec::new(), 0);
-        let capacities = Vec::from_iter((0..12).map(|_| 1.0 + random.below(4) as f64));
-        let (mut solver, mut now) = (Solver::new(&capacities), Time::ZERO);
-        for _ in 0..3000 {
-            now = solver.next_time().min(now + Time(random.below(1_500_000)));
-            solver.take_ended(now, &mut ended);
-            if solver.flows.ids().len() < 20 {
-                let first = random.below(12) as u32;
-                let loads = (0..=random.below(3) as u32)
-                    .map(|nth| ((first + 5 * nth) % 12, 0.5 + random.below(3) as f32));
-                let (loads, most, class) =
-                    (loads.collect(), 0.1 + random.below(8) as f64 / 4.0, random.below(4) as u8 / 3);
-                solver.start(Rc::new(Demand { loads, bytes: 1e6, most, class }), 1.0, (), now);
-            }
-            solver.due = now;
-            solver.solve_if_due(now);
-            let flows = Vec::from_iter(solver.flows.ids().into_iter().map(|id| &solver.flows[id]));
-            let users = |resource: u32| {
-                let load = move |flow: &Flow<()>| {
-                    flow.demand.loads.iter().find(|it| it.0 == resource).map(|it| f64::from(it.1))
-                };
-                flows.iter().filter_map(move |&flow| Some((flow, load(flow)?)))
-            };
-            let fullness = |resource: u32, class: u8| {
-                let rates = users(resource)
-                    .filter(|(flow, _)| flow.demand.class >= class)
-                    .map(|(flow, load)| flow.rate * load);
-                rates.sum::<f64>() / capacities[resource as usize]
-            };
-            assert!((0..12).all(|resource| fullness(resource, 0) < 1.001));
-            for flow in flows.iter().filter(|flow| flow.rate < 0.999 * flow.demand.most) {
-                let class = flow.demand.class;
-                let is_bottleneck = |&(resource, _): &Load| {
-                    let mut rivals = users(resource).filter(|(other, _)| other.demand.class == class);
-                    fullness(resource, class) > 0.999
-                        && rivals.all(|(other, _)| other.rate < flow.rate + 0.001)
-                };
-                assert!(flow.demand.loads.iter().any(is_bottleneck));
-                limited += 1;
-            }
-        }
-        assert!(ended.len() > 500 && limited > 5000, "{} {limited}", ended.len());
-    }
 }
