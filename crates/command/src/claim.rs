@@ -140,7 +140,7 @@ impl Claim {
     /// Likewise for this process's own run. From then on the folder must be used by the claim's path, since that of its name
     /// may be another user's to change.
     pub fn hold(name: &Path, job: &Job) -> Result<Self, Failure> {
-        crate::estimate::refuse_estimate(name)?;
+        refuse_estimate(name)?;
         Self::hold_for_estimate(name, job)
     }
 
@@ -275,6 +275,18 @@ impl Claim {
     /// For tests that never touch the folder.
     pub fn unused() -> Self {
         Self { out: "unused".into(), job: Job::default(), overwrite: Overwrite::default(), folder_lock: None }
+    }
+}
+
+/// Keeps packets out of an estimate's folder.
+fn refuse_estimate(out: &Path) -> Result<(), Failure> {
+    match directory::first_taken(out, &[directory::ESTIMATE])? {
+        Some(_) => Err(Failure::BadInput(miette!(
+            help = "give --out another folder, or --overwrite",
+            "{} holds an estimate, which a run of packets must not be mixed with",
+            out.display()
+        ))),
+        None => Ok(()),
     }
 }
 

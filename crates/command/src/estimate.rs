@@ -112,18 +112,6 @@ fn refuse_packets(out: &Path) -> Result<(), Failure> {
     }
 }
 
-/// Keeps packets out of an estimate's folder.
-pub(crate) fn refuse_estimate(out: &Path) -> Result<(), Failure> {
-    match directory::first_taken(out, &[ESTIMATE])? {
-        Some(_) => Err(Failure::BadInput(miette!(
-            help = "give --out another folder, or --overwrite",
-            "{} holds an estimate, which a run of packets must not be mixed with",
-            out.display()
-        ))),
-        None => Ok(()),
-    }
-}
-
 /// For `--overwrite`: removes the job's own estimate. That of another job is set aside like any run.
 pub fn make_way(out: &Path, job: &Job) -> Result<(), Failure> {
     if claim::has_job(out, job) && has_own_estimate(out) {

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use warpsim_model::{Time, Warning};
 use warpsim_network::fluid::View;
 
+use crate::demand::{Demand, Load};
 use crate::fabric::Resources;
-use crate::solver::{Demand, Load, Solver};
-use crate::world::Cargo;
+use crate::solver::Solver;
 
 /// A NIC has an incast if it is sent so many times what it can take.
 const INCAST: f64 = 2.5;
@@ -42,7 +42,7 @@ impl Doubts {
     }
 
     /// Notes a flow that has just started.
-    pub fn note_flow(&mut self, demand: &Demand, solver: &Solver<Cargo>, resources: &Resources) {
+    pub fn note_flow(&mut self, demand: &Demand, solver: &Solver<impl Copy>, resources: &Resources) {
         if !self.may_have_victims || self.has_victims {
             return;
         }
@@ -55,11 +55,11 @@ impl Doubts {
         self.flooded.retain(is_flooded);
         for &nic in &self.flooded {
             let loads =
-                solver.users(nic).flat_map(|(demand, _)| demand.loads.iter()).inspect(|_| self.patience += 1);
+                solver.users(nic).flat_map(|demand| demand.loads.iter()).inspect(|_| self.patience += 1);
             let links =
                 BTreeSet::from_iter(loads.map(|load| load.0).filter(|&it| resources.is_between_routers(it)));
             let mut sharers = links.into_iter().flat_map(|link| solver.users(link));
-            self.has_victims |= sharers.any(|(demand, _)| {
+            self.has_victims |= sharers.any(|demand| {
                 self.patience += demand.loads.len();
                 !demand.loads.iter().any(|(resource, _): &Load| is_flooded(resource))
             });

@@ -4,17 +4,19 @@
 use std::rc::Rc;
 
 use foldhash::HashMap;
+use slab::Slab;
 use smallvec::SmallVec;
 use warpsim_model::Time;
 use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
 
+use crate::demand::Demand;
+use crate::event::Event;
 use crate::fabric::Fabric;
 use crate::lines::Line;
-use crate::plan::{Plan, Planner};
-use crate::slab::Slab;
-use crate::solver::{Demand, rounded};
-use crate::world::{Cargo, Event, World};
+use crate::medium::Medium;
+use crate::plan::{Plan, Planner, StagePlan};
+use crate::solver::rounded;
 
 /// All plans are forgotten once they have so many loads, which is 256 MiB of them. Most jobs repeat a few collectives, but
 /// some never do.
@@ -50,8 +52,8 @@ impl Gathered {
 pub struct Gatherings {
     all: Slab<Gathered>,
     /// Those that wait for ranks. The last that a rank came to is kept apart, since its other ranks usually follow.
-    open: HashMap<Key, u32>,
-    latest: Option<(Key, u32)>,
+    open: HashMap<Key, usize>,
+    latest: Option<(Key, usize)>,
     plans: HashMap<(EntryId, Gathering), Rc<Plan>>,
     loads_kept: usize,
     planner: Planner,
@@ -62,93 +64,108 @@ impl Gatherings {
         let (all, open, latest, plans, loads_kept) = Default::default();
         Self { all, open, latest, plans, loads_kept, planner: Planner::new(fabric) }
     }
-}
 
-impl World<'_> {
     #[inline]
-    pub fn join(&mut self, entry: EntryId, gathering: &Gathering, meeting: Meeting, member: Member) {
-        let (own, key) = (&mut self.gatherings, (entry, meeting.key));
-        let id = match own.latest {
+    pub fn join(
+        &mut self,
+        entry: EntryId,
+        gathering: &Gathering,
+        meeting: Meeting,
+        member: Member,
+        medium: &mut Medium,
+    ) {
+        let key = (entry, meeting.key);
+        let id = match self.latest {
             Some((latest, id)) if latest == key => id,
             latest => {
-                own.open.extend(latest);
-                let id = own
+                self.open.extend(latest);
+                let id = self
                     .open
                     .remove(&key)
-                    .unwrap_or_else(|| own.all.insert(Gathered::new(entry, *gathering, None)));
-                own.latest.insert((key, id)).1
+                    .unwrap_or_else(|| self.all.insert(Gathered::new(entry, *gathering, None)));
+                self.latest.insert((key, id)).1
             }
         };
-        let members = &mut own.all[id].members;
+        let members = &mut self.all[id].members;
         members.push(member);
         if members.len() == meeting.ranks as usize {
-            own.latest = None;
-            let lead = self.plan_of(id).lead;
-            self.schedule(lead, Event::Stage(id));
+            self.latest = None;
+            self.begin(id, medium);
         }
     }
 
-    pub fn send_convoy(&mut self, entry: EntryId, convoy: &Gathering, source: EndpointId, receiver: Member) {
-        let id = self.gatherings.all.insert(Gathered::new(entry, *convoy, Some(source)));
-        self.gatherings.all[id].members.push(receiver);
-        self.on_stage(id);
+    pub fn send_convoy(
+        &mut self,
+        entry: EntryId,
+        convoy: &Gathering,
+        source: EndpointId,
+        receiver: Member,
+        medium: &mut Medium,
+    ) {
+        let id = self.all.insert(Gathered::new(entry, *convoy, Some(source)));
+        self.all[id].members.push(receiver);
+        self.begin(id, medium);
     }
 
-    fn plan_of(&mut self, id: u32) -> &Plan {
-        let own = &mut self.gatherings;
-        let Gathered { entry, gathering, ref mut plan, .. } = own.all[id];
+    fn begin(&mut self, id: usize, medium: &mut Medium) {
+        let lead = self.plan(id, medium).lead;
+        medium.schedule(lead, Event::Stage(id));
+    }
+
+    fn plan(&mut self, id: usize, medium: &mut Medium) -> &Plan {
+        let Gathered { entry, gathering, ref mut plan, .. } = self.all[id];
         plan.get_or_insert_with(|| {
-            if own.loads_kept > MOST_KEPT {
-                (own.plans, own.loads_kept) = Default::default();
+            if self.loads_kept > MOST_KEPT {
+                (self.plans, self.loads_kept) = Default::default();
             }
             let work_out = || {
-                let outline = self.view.traffic[entry.index()].outline(gathering, self.view.servers);
+                let Medium { view, now, .. } = *medium;
+                let outline = view.traffic[entry.index()].outline(gathering, view.servers);
                 let outline = outline.expect("a pattern can outline what it has handed over");
-                let plan = own.planner.plan(&*outline, entry, self.now, self.view, &mut self.fabric);
-                own.loads_kept +=
+                let plan = self.planner.plan(&*outline, entry, now, view, &mut medium.fabric);
+                self.loads_kept +=
                     plan.stages.iter().map(|it| STAGE_OVERHEAD + it.demand.loads.len()).sum::<usize>();
                 Rc::new(plan)
             };
-            own.plans.entry((entry, gathering)).or_insert_with(work_out).clone()
+            self.plans.entry((entry, gathering)).or_insert_with(work_out).clone()
         })
     }
 
     pub fn forget_plans(&mut self) {
-        let own = &mut self.gatherings;
-        (own.plans, own.loads_kept) = Default::default();
-        own.all.ids().into_iter().for_each(|id| own.all[id].plan = None);
+        (self.plans, self.loads_kept) = Default::default();
+        self.all.iter_mut().for_each(|(_, gathered)| gathered.plan = None);
     }
 
-    /// Begins a gathering's next stage, or returns it if it has none.
-    pub fn on_stage(&mut self, id: u32) -> Option<Gathered> {
-        let stage = self.gatherings.all[id].stage;
-        let Some((travel, line)) = self.plan_of(id).stages.get(stage).map(|it| (it.travel, it.line)) else {
-            let ended = self.gatherings.all.remove(id);
-            self.entries[ended.entry.index()].last_delivery = self.now;
-            return Some(ended);
-        };
-        let own = &mut self.gatherings.all[id];
-        (own.since, own.line) = (self.now, line);
-        self.doubts.note_travel(travel);
-        self.line_up(line, Cargo::Gathering(id));
-        None
+    /// Returns a gathering that has had all its stages.
+    pub fn take_if_ended(&mut self, id: usize, medium: &mut Medium) -> Option<Gathered> {
+        (self.plan(id, medium).stages.len() == self.all[id].stage).then(|| self.all.remove(id))
     }
 
-    pub fn demand_of_gathering(&mut self, id: u32) -> Rc<Demand> {
-        let stage = self.gatherings.all[id].stage;
-        self.plan_of(id).stages[stage].demand.clone()
+    /// Begins its next stage, and returns that one's line.
+    pub fn begin_stage(&mut self, id: usize, medium: &mut Medium) -> Option<Line> {
+        let stage = self.all[id].stage;
+        let StagePlan { travel, line, .. } = self.plan(id, medium).stages[stage];
+        medium.doubts.note_travel(travel);
+        let own = &mut self.all[id];
+        (own.since, own.line) = (medium.now, line);
+        line
     }
 
-    /// The last byte of its stage has left.
-    pub fn on_stage_sent(&mut self, id: u32) {
-        let (own, now) = (&mut self.gatherings.all[id], self.now);
+    pub fn demand(&mut self, id: usize, medium: &mut Medium) -> Rc<Demand> {
+        let stage = self.all[id].stage;
+        self.plan(id, medium).stages[stage].demand.clone()
+    }
+
+    /// The last byte of its stage has left its line, which this returns.
+    pub fn on_sent(&mut self, id: usize, medium: &mut Medium) -> Option<Line> {
+        let (own, now) = (&mut self.all[id], medium.now);
         let Gathered { stage, since, line, .. } = *own;
         own.stage += 1;
-        self.move_up(line);
-        let plan = self.plan_of(id);
+        let plan = self.plan(id, medium);
         let end =
             now.saturating_add(plan.stages[stage].tail).max(since.saturating_add(plan.stages[stage].least));
         let pause = if stage + 1 < plan.stages.len() { plan.hop } else { Time::ZERO };
-        self.calendar.push(rounded(end.saturating_add(pause), since).max(now), Event::Stage(id));
+        medium.schedule(rounded(end.saturating_add(pause), since).saturating_sub(now), Event::Stage(id));
+        line
     }
 }

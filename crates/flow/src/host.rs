@@ -7,8 +7,9 @@ use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
 use warpsim_net_workload::traffic::{Activity, Host};
 
-use crate::fabric::position;
-use crate::world::{Event, World};
+use crate::event::Event;
+use crate::messages::Message;
+use crate::world::World;
 
 pub struct FlowHost<'a, 'w> {
     pub world: &'w mut World<'a>,
@@ -21,10 +22,10 @@ pub struct FlowHost<'a, 'w> {
 
 impl FlowHost<'_, '_> {
     fn send_word(&mut self, to: EndpointId, tag: u32, ahead: bool) {
-        let (view, entry) = (self.world.view, self.entry);
-        self.world.schedule(
+        let (view, entry) = (self.world.medium.view, self.entry);
+        self.world.medium.schedule(
             view.telling([self.me(), to], ahead),
-            Event::Timer { at: position(view, to), entry, tag },
+            Event::Timer { at: view.position(to), entry, tag },
         );
     }
 }
@@ -35,7 +36,7 @@ impl Host for FlowHost<'_, '_> {
     }
 
     fn now(&self) -> Time {
-        self.world.now
+        self.world.medium.now
     }
 
     fn random(&mut self) -> &mut Random {
@@ -53,12 +54,17 @@ impl Host for FlowHost<'_, '_> {
         tag: u32,
         _: Random,
     ) -> Result<Range<u32>, Impossible> {
-        let costs = self.world.view.host.sending(size);
-        Ok(self.world.send((self.at, self.entry), to, (size, tag), costs))
+        let World { medium, messages, endpoints, .. } = &mut *self.world;
+        let (own, (work, handshake)) = (&mut endpoints[self.at as usize], medium.view.host.sending(size));
+        own.working_until = own.working_until.max(medium.now).saturating_add(work);
+        let (number, delay) = (own.sent, (own.working_until - medium.now).saturating_add(handshake));
+        let message = Message { source: own.id, destination: to, entry: self.entry, tag, size, number };
+        own.sent = number.wrapping_add(messages.send(message, delay, medium).into());
+        Ok(number..own.sent)
     }
 
     fn shares_server_with(&self, other: EndpointId) -> bool {
-        let servers = self.world.view.servers;
+        let servers = self.world.medium.view.servers;
         servers.server_of(other) == servers.server_of(self.me())
     }
 
@@ -67,23 +73,23 @@ impl Host for FlowHost<'_, '_> {
     }
 
     fn gather(&mut self, gathering: &Gathering, meeting: Meeting, timer: u32) {
-        self.world.join(self.entry, gathering, meeting, (self.at, timer));
+        self.world.gatherings.join(self.entry, gathering, meeting, (self.at, timer), &mut self.world.medium);
     }
 
     /// Each endpoint starts a follower by itself.
     fn takes_teams(&self) -> bool {
-        self.world.view.stands_alone(self.entry)
+        self.world.medium.view.stands_alone(self.entry)
     }
 
     fn send_convoy(&mut self, convoy: &Gathering, to: EndpointId, tag: u32) {
-        let (source, receiver) = (self.me(), (position(self.world.view, to), tag));
-        self.world.send_convoy(self.entry, convoy, source, receiver);
+        let (source, receiver) = (self.me(), (self.world.medium.view.position(to), tag));
+        self.world.gatherings.send_convoy(self.entry, convoy, source, receiver, &mut self.world.medium);
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
         if self.pause < Time::MAX {
             let timer = Event::Timer { at: self.at, entry: self.entry, tag };
-            self.world.schedule(delay.saturating_add(self.pause), timer);
+            self.world.medium.schedule(delay.saturating_add(self.pause), timer);
         }
     }
 
@@ -96,7 +102,7 @@ impl Host for FlowHost<'_, '_> {
     }
 
     fn start_followers(&mut self) {
-        let view = self.world.view;
+        let view = self.world.medium.view;
         for (entry, pause) in view.followers(self.entry, self.me()) {
             view.traffic[entry.index()].start(&mut FlowHost { world: self.world, at: self.at, entry, pause });
         }
@@ -107,9 +113,9 @@ impl Host for FlowHost<'_, '_> {
     fn record_response(&mut self, _: Time) {}
 
     fn record_wait(&mut self, distribution: u8, since: Time) {
-        if self.world.view.measures(since) {
+        if self.world.medium.view.measures(since) {
             let tally = &mut self.world.entries[self.entry.index()].tally;
-            tally.distributions.at(distribution).record((self.world.now - since).0);
+            tally.distributions.at(distribution).record((self.world.medium.now - since).0);
         }
     }
 }

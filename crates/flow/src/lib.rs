@@ -12,15 +12,17 @@
 //! for each of those.
 
 mod calendar;
+mod demand;
 mod doubts;
+mod event;
 mod fabric;
 mod gatherings;
 mod host;
 mod lines;
+mod medium;
 mod messages;
 mod plan;
 mod run;
-mod slab;
 mod solver;
 mod summary;
 mod world;

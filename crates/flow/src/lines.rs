@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_network::fluid::View;
 
-use crate::world::{Cargo, World};
+use crate::event::Cargo;
 
 /// Two ends, and a class.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -21,26 +21,30 @@ impl Line {
 }
 
 /// For each line that is busy, those that wait.
-pub type Lines = HashMap<Line, VecDeque<Cargo>>;
+#[derive(Default)]
+pub struct Lines(HashMap<Line, VecDeque<Cargo>>);
 
-impl World<'_> {
-    /// Starts a flow once its line is free.
-    pub fn line_up(&mut self, line: Option<Line>, cargo: Cargo) {
-        match line.map(|line| self.lines.entry(line)) {
-            Some(Entry::Occupied(mut line)) => return line.get_mut().push_back(cargo),
-            Some(Entry::Vacant(line)) => _ = line.insert(VecDeque::new()),
-            None => {}
-        }
-        self.start_flow(cargo, 1.0);
+impl Lines {
+    /// Returns whether the flow can start at once.
+    pub fn enter(&mut self, line: Line, cargo: Cargo) -> bool {
+        let mut was_free = true;
+        self.0
+            .entry(line)
+            .and_modify(|waiting| {
+                waiting.push_back(cargo);
+                was_free = false;
+            })
+            .or_default();
+        was_free
     }
 
-    /// The first flow of a line has ended.
-    pub fn move_up(&mut self, line: Option<Line>) {
-        if let Some(Entry::Occupied(mut line)) = line.map(|line| self.lines.entry(line)) {
-            match line.get_mut().pop_front() {
-                Some(next) => self.start_flow(next, 1.0),
-                None => _ = line.remove(),
-            }
+    /// The first flow of a line has ended. This returns the next.
+    pub fn leave(&mut self, line: Line) -> Option<Cargo> {
+        let Entry::Occupied(mut waiting) = self.0.entry(line) else { return None };
+        let next = waiting.get_mut().pop_front();
+        if next.is_none() {
+            waiting.remove();
         }
+        next
     }
 }

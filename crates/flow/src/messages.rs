@@ -1,17 +1,17 @@
-//! Messages that are flows of their own. Each waits for those that are ahead of it on its connection.
+//! Messages that are flows of their own.
 
-use std::ops::Range;
 use std::rc::Rc;
 
+use slab::Slab;
 use warpsim_model::{Bytes, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId};
 
+use crate::demand::{Demand, Load};
 use crate::doubts::Travel;
-use crate::fabric::{Parcel, position};
+use crate::event::Event;
+use crate::fabric::Parcel;
 use crate::lines::Line;
-use crate::slab::Slab;
-use crate::solver::{Demand, Load};
-use crate::world::{Cargo, Event, World};
+use crate::medium::Medium;
 
 #[derive(Clone, Copy)]
 pub struct Message {
@@ -19,101 +19,85 @@ pub struct Message {
     pub destination: EndpointId,
     pub entry: EntryId,
     pub tag: u32,
-    size: Bytes,
-    /// The ends of the leg that it is on, and whether that is through a scale-up switch.
+    pub size: Bytes,
+    /// How many its source had given its NIC before.
+    pub number: u32,
+}
+
+/// A message, and the leg that it is on.
+struct Journey {
+    message: Message,
     ends: [EndpointId; 2],
+    /// Whether that is through a scale-up switch.
     is_switched: bool,
     latency: Time,
-    number: u32,
 }
 
 #[derive(Default)]
 pub struct Messages {
-    all: Slab<Message>,
+    all: Slab<Journey>,
     loads: Vec<Load>,
 }
 
-impl World<'_> {
-    /// Takes a message from the endpoint at a position, once its host has had these `costs`. It returns the numbers of its packets.
-    pub fn send(
-        &mut self,
-        (at, entry): (u32, EntryId),
-        to: EndpointId,
-        (size, tag): (Bytes, u32),
-        costs: (Time, Time),
-    ) -> Range<u32> {
-        let (own, (work, handshake)) = (&mut self.endpoints[at as usize], costs);
-        let (source, number, gateway) = (own.id, own.sent, self.view.servers.through_switch(own.id, to));
-        own.sent = number.wrapping_add(gateway.is_none().into());
-        own.working_until = own.working_until.max(self.now).saturating_add(work);
-        let (packets, ready) = (number..own.sent, own.working_until.saturating_add(handshake));
-        let (ends, is_switched) = ([source, gateway.unwrap_or(to)], gateway.is_some());
-        let message = Message {
-            source,
-            destination: to,
-            entry,
-            tag,
-            size,
-            ends,
-            is_switched,
-            latency: Time::ZERO,
-            number,
-        };
-        let id = self.messages.all.insert(message);
-        if ready == self.now {
-            self.on_message_ready(id)
-        } else {
-            self.calendar.push(ready, Event::Ready(id))
-        }
-        packets
+impl Messages {
+    /// Takes one that is ready after a `delay`, and returns whether it leaves by its source's NIC.
+    pub fn send(&mut self, message: Message, delay: Time, medium: &mut Medium) -> bool {
+        let gateway = medium.view.servers.through_switch(message.source, message.destination);
+        let (ends, is_switched) =
+            ([message.source, gateway.unwrap_or(message.destination)], gateway.is_some());
+        medium.schedule(
+            delay,
+            Event::Ready(self.all.insert(Journey { message, ends, is_switched, latency: Time::ZERO })),
+        );
+        !is_switched
     }
 
-    fn line_of(&self, id: u32) -> Option<Line> {
-        let Message { ends, entry, is_switched, .. } = self.messages.all[id];
-        Line::of(ends, is_switched, entry, self.view)
+    pub fn line(&self, id: usize, medium: &Medium) -> Option<Line> {
+        let Journey { message, ends, is_switched, .. } = self.all[id];
+        Line::of(ends, is_switched, message.entry, medium.view)
     }
 
-    pub fn on_message_ready(&mut self, id: u32) {
-        self.line_up(self.line_of(id), Cargo::Message(id));
-    }
-
-    pub fn demand_of_message(&mut self, id: u32) -> Rc<Demand> {
-        let (message, loads) = (&mut self.messages.all[id], &mut self.messages.loads);
-        let Message { ends, entry, size, number, .. } = *message;
+    pub fn demand(&mut self, id: usize, medium: &mut Medium) -> Rc<Demand> {
+        let (journey, loads) = (&mut self.all[id], &mut self.loads);
+        let Journey { message: Message { entry, size, number, .. }, ends, is_switched, .. } = *journey;
         loads.clear();
-        let leg = match message.is_switched {
-            true => self.fabric.through_switch(ends, size, loads),
-            false => self.fabric.between_nics(Parcel { ends, entry, size, number }, self.now, loads),
+        let leg = match is_switched {
+            true => medium.fabric.through_switch(ends, size, loads),
+            false => medium.fabric.between_nics(Parcel { ends, entry, size, number }, medium.now, loads),
         };
-        if !message.is_switched {
-            self.doubts.note_travel(Travel { latency: leg.latency, whole: leg.latency + leg.transfer });
+        if !is_switched {
+            medium.doubts.note_travel(Travel { latency: leg.latency, whole: leg.latency + leg.transfer });
         }
-        message.latency = Time(leg.latency as u64);
-        let (bytes, class) = (size.0 as f64, self.view.classes[entry.index()]);
+        journey.latency = Time(leg.latency as u64);
+        let (bytes, class) = (size.0 as f64, medium.view.classes[entry.index()]);
         Demand::new(loads[..].into(), bytes, bytes / leg.transfer.max(1.0), class)
     }
 
-    /// Its last byte has left.
-    pub fn on_message_sent(&mut self, id: u32) {
-        self.schedule(self.messages.all[id].latency, Event::Arrived(id));
-        self.move_up(self.line_of(id));
+    /// Its last byte has left its line, which this returns.
+    pub fn on_sent(&mut self, id: usize, medium: &mut Medium) -> Option<Line> {
+        medium.schedule(self.all[id].latency, Event::Arrived(id));
+        self.line(id, medium)
     }
 
     /// Returns a message that has come to its destination, and forwards any other.
-    pub fn on_message_arrived(&mut self, id: u32) -> Option<Message> {
-        let message = &mut self.messages.all[id];
-        if message.ends[1] != message.destination {
-            (message.ends, message.is_switched) = ([message.ends[1], message.destination], false);
-            self.on_message_ready(id);
+    pub fn on_arrival(&mut self, id: usize, medium: &mut Medium) -> Option<Message> {
+        let journey = &mut self.all[id];
+        let Journey { message, ends: [from, at], is_switched, latency } = *journey;
+        if at != message.destination {
+            (journey.ends, journey.is_switched) = ([at, message.destination], false);
+            medium.schedule(Time::ZERO, Event::Ready(id));
             return None;
         }
-        let message = self.messages.all.remove(id);
-        let Message { source, entry, latency, number: sequence, .. } = message;
-        let is_awaited = self.view.traffic[entry.index()].awaits_acknowledgements();
-        if is_awaited && !message.is_switched && message.ends[0] == source {
-            self.schedule(latency, Event::Acknowledged { at: position(self.view, source), sequence });
+        self.all.remove(id);
+        if !is_switched
+            && from == message.source
+            && medium.view.traffic[message.entry.index()].awaits_acknowledgements()
+        {
+            medium.schedule(
+                latency,
+                Event::Acknowledged { at: medium.view.position(from), sequence: message.number },
+            );
         }
-        self.entries[entry.index()].last_delivery = self.now;
         Some(message)
     }
 }

@@ -11,10 +11,10 @@ use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_workload::traffic::job::outline::{Action, Outline, Stage};
 use warpsim_network::fluid::View;
 
+use crate::demand::{Demand, Load};
 use crate::doubts::Travel;
 use crate::fabric::{Fabric, Leg, Parcel};
 use crate::lines::Line;
-use crate::solver::{Demand, Load};
 
 pub struct Plan {
     /// The pauses before the first stage, and between two.

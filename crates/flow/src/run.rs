@@ -6,9 +6,9 @@ use warpsim_net_base::ids::EntryId;
 use warpsim_net_base::state::AnyState;
 use warpsim_network::fluid::View;
 
-use crate::fabric::position;
+use crate::event::{Cargo, Event};
 use crate::host::FlowHost;
-use crate::world::{Event, Progress, World};
+use crate::world::{Progress, World};
 
 /// An endpoint's part in each of the traffic entries that it has one in, in their order.
 type Roles = SmallVec<[(EntryId, AnyState); 1]>;
@@ -27,17 +27,21 @@ pub fn run(view: View) -> Result<Ending, Impossible> {
     let mut run = Run { world, roles };
     run.go()?;
     let Run { mut world, roles } = run;
-    let mut hangs = world.outlasts_time || !world.solver.is_idle();
+    let mut hangs = world.medium.outlasts_time || !world.solver.is_idle();
     for (entry, role) in roles.iter().flatten() {
         let pattern = &view.traffic[entry.index()];
         hangs |= pattern.is_waiting(role);
         pattern.finish(role, &mut world.entries[entry.index()].tally);
     }
-    Ok(Ending { warnings: world.doubts.warnings(world.now, view), entries: world.entries, hangs })
+    Ok(Ending {
+        warnings: world.medium.doubts.warnings(world.medium.now, view),
+        entries: world.entries,
+        hangs,
+    })
 }
 
 fn start(at: u32, world: &mut World) -> Roles {
-    let (view, me) = (world.view, world.endpoints[at as usize].id);
+    let (view, me) = (world.medium.view, world.endpoints[at as usize].id);
     let start_entry = |entry: EntryId| {
         let random =
             |world: &mut World, random| std::mem::replace(&mut world.endpoints[at as usize].random, random);
@@ -63,20 +67,20 @@ impl<'a> Run<'a> {
             (self.world.changes().into_iter().peekable(), Vec::new(), Vec::new());
         loop {
             let world = &mut self.world;
-            let next = world.calendar.next_time().min(world.solver.next_time());
+            let next = world.medium.calendar.next_time().min(world.solver.next_time());
             // Only flows that are held up can be waiting for a change.
             if next == Time::MAX && (world.solver.is_idle() || changes.peek().is_none()) {
                 return Ok(());
             }
             if let Some(change) = changes.next_if(|&change| change <= next) {
-                world.now = change;
+                world.medium.now = change;
                 world.on_change_of_links();
                 continue;
             }
-            world.now = next;
+            world.medium.now = next;
             world.solver.take_ended(next, &mut ended);
             ended.drain(..).for_each(|cargo| world.end_flow(cargo));
-            world.calendar.take(next, &mut events);
+            world.medium.calendar.take(next, &mut events);
             for &event in &events {
                 self.handle(event)?;
             }
@@ -85,20 +89,20 @@ impl<'a> Run<'a> {
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Impossible> {
-        let traffic = self.world.view.traffic;
+        let (view, world) = (self.world.medium.view, &mut self.world);
+        let traffic = view.traffic;
         match event {
             Event::Timer { at, entry, tag } => {
                 let (role, mut host) = self.role(at, entry)?;
                 traffic[entry.index()].on_timer(role, tag, &mut host)?;
             }
-            Event::Ready(id) => self.world.on_message_ready(id),
+            Event::Ready(id) => world.line_up(world.messages.line(id, &world.medium), Cargo::Message(id)),
             Event::Arrived(id) => {
-                if let Some(message) = self.world.on_message_arrived(id)
-                    && let pattern = &traffic[message.entry.index()]
-                    && pattern.reacts()
-                {
-                    let (role, mut host) =
-                        self.role(position(self.world.view, message.destination), message.entry)?;
+                let Some(message) = world.messages.on_arrival(id, &mut world.medium) else { return Ok(()) };
+                world.entries[message.entry.index()].last_delivery = world.medium.now;
+                let pattern = &traffic[message.entry.index()];
+                if pattern.reacts() {
+                    let (role, mut host) = self.role(view.position(message.destination), message.entry)?;
                     pattern.on_message(role, message.source, message.tag, &mut host)?;
                 }
             }
@@ -110,7 +114,12 @@ impl<'a> Run<'a> {
                 }
             }
             Event::Stage(id) => {
-                let Some(ended) = self.world.on_stage(id) else { return Ok(()) };
+                let Some(ended) = world.gatherings.take_if_ended(id, &mut world.medium) else {
+                    let line = world.gatherings.begin_stage(id, &mut world.medium);
+                    world.line_up(line, Cargo::Gathering(id));
+                    return Ok(());
+                };
+                world.entries[ended.entry.index()].last_delivery = world.medium.now;
                 let pattern = &traffic[ended.entry.index()];
                 for (at, tag) in ended.members {
                     let (role, mut host) = self.role(at, ended.entry)?;

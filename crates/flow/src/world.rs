@@ -1,44 +1,16 @@
-//! All of a run's state but its patterns'.
+//! All of a run's state but its patterns', and the flows that are under way.
 
 use warpsim_model::{Bandwidth, Random, Time};
-use warpsim_net_base::ids::{EndpointId, EntryId};
+use warpsim_net_base::ids::EndpointId;
 use warpsim_net_workload::traffic::Tally;
 use warpsim_network::fluid::View;
 
-use crate::calendar::Calendar;
-use crate::doubts::Doubts;
-use crate::fabric::Fabric;
+use crate::event::Cargo;
 use crate::gatherings::Gatherings;
-use crate::lines::Lines;
+use crate::lines::{Line, Lines};
+use crate::medium::Medium;
 use crate::messages::Messages;
 use crate::solver::Solver;
-
-/// Endpoints are known by their positions, and messages and gatherings by their numbers.
-#[derive(Clone, Copy)]
-pub enum Event {
-    Timer {
-        at: u32,
-        entry: EntryId,
-        tag: u32,
-    },
-    /// Its host has done with a message.
-    Ready(u32),
-    /// All of a message has come to the end of a leg.
-    Arrived(u32),
-    Acknowledged {
-        at: u32,
-        sequence: u32,
-    },
-    /// A gathering's next stage begins, or it has ended if it has no more.
-    Stage(u32),
-}
-
-/// Whose a flow is.
-#[derive(Clone, Copy)]
-pub enum Cargo {
-    Message(u32),
-    Gathering(u32),
-}
 
 pub struct Endpoint {
     pub id: EndpointId,
@@ -58,24 +30,19 @@ pub struct Progress {
 }
 
 pub struct World<'a> {
-    pub view: View<'a>,
-    pub now: Time,
-    /// Whether anything has been put off beyond the end of virtual time.
-    pub outlasts_time: bool,
-    pub calendar: Calendar<Event>,
-    pub fabric: Fabric<'a>,
+    pub medium: Medium<'a>,
     pub solver: Solver<Cargo>,
-    pub endpoints: Vec<Endpoint>,
-    pub entries: Vec<Progress>,
-    pub lines: Lines,
+    lines: Lines,
     pub messages: Messages,
     pub gatherings: Gatherings,
-    pub doubts: Doubts,
+    /// By position.
+    pub endpoints: Vec<Endpoint>,
+    pub entries: Vec<Progress>,
 }
 
 impl<'a> World<'a> {
     pub fn new(view: View<'a>) -> Self {
-        let (fabric, numbering) = (Fabric::new(view), &view.placement.numbering);
+        let (medium, numbering) = (Medium::new(view), &view.placement.numbering);
         let endpoint = |id| Endpoint {
             id,
             bandwidth: view.placement.bandwidth_of(id, view.topology, view.links),
@@ -84,49 +51,49 @@ impl<'a> World<'a> {
             sent: 0,
         };
         Self {
-            view,
-            now: Time::ZERO,
-            outlasts_time: false,
-            calendar: Calendar::default(),
-            solver: Solver::new(&fabric.resources.capacities()),
-            endpoints: (0..numbering.count()).map(|position| endpoint(numbering.nth(position))).collect(),
-            entries: view.traffic.iter().map(|_| Progress::default()).collect(),
+            solver: Solver::new(&medium.fabric.resources.capacities()),
             lines: Lines::default(),
             messages: Messages::default(),
-            gatherings: Gatherings::new(&fabric),
-            doubts: Doubts::new(view),
-            fabric,
+            gatherings: Gatherings::new(&medium.fabric),
+            endpoints: (0..numbering.count()).map(|position| endpoint(numbering.nth(position))).collect(),
+            entries: view.traffic.iter().map(|_| Progress::default()).collect(),
+            medium,
         }
     }
 
-    #[inline]
-    pub fn schedule(&mut self, delay: Time, event: Event) {
-        let time = self.now.saturating_add(delay);
-        self.outlasts_time |= time == Time::MAX;
-        self.calendar.push(time, event);
+    /// Starts a flow once its line is free.
+    pub fn line_up(&mut self, line: Option<Line>, cargo: Cargo) {
+        if line.is_none_or(|line| self.lines.enter(line, cargo)) {
+            self.start_flow(cargo, 1.0);
+        }
     }
 
-    /// Starts a flow that has this `share` of its bytes still to go.
-    pub fn start_flow(&mut self, cargo: Cargo, share: f64) {
+    /// Starts one that has this `share` of its bytes still to go.
+    fn start_flow(&mut self, cargo: Cargo, share: f64) {
+        let medium = &mut self.medium;
         let demand = match cargo {
-            Cargo::Message(id) => self.demand_of_message(id),
-            Cargo::Gathering(id) => self.demand_of_gathering(id),
+            Cargo::Message(id) => self.messages.demand(id, medium),
+            Cargo::Gathering(id) => self.gatherings.demand(id, medium),
         };
-        self.solver.start(demand.clone(), share, cargo, self.now);
-        self.doubts.note_flow(&demand, &self.solver, &self.fabric.resources);
+        self.solver.start(demand.clone(), share, cargo, medium.now);
+        medium.doubts.note_flow(&demand, &self.solver, &medium.fabric.resources);
     }
 
     pub fn end_flow(&mut self, cargo: Cargo) {
-        match cargo {
-            Cargo::Message(id) => self.on_message_sent(id),
-            Cargo::Gathering(id) => self.on_stage_sent(id),
+        let line = match cargo {
+            Cargo::Message(id) => self.messages.on_sent(id, &mut self.medium),
+            Cargo::Gathering(id) => self.gatherings.on_sent(id, &mut self.medium),
+        };
+        if let Some(next) = line.and_then(|line| self.lines.leave(line)) {
+            self.start_flow(next, 1.0);
         }
     }
 
     /// When links fail or come back, and when routers find that out.
     pub fn changes(&self) -> Vec<Time> {
-        let edges = self.view.outages().flat_map(|(.., times)| times).flat_map(|it| [it.start, it.end]);
-        let next = |&time: &Time| (time < Time::MAX).then(|| self.view.detours.next_change(time));
+        let edges =
+            self.medium.view.outages().flat_map(|(.., times)| times).flat_map(|it| [it.start, it.end]);
+        let next = |&time: &Time| (time < Time::MAX).then(|| self.medium.view.detours.next_change(time));
         let mut times = Vec::from_iter(edges.chain(std::iter::successors(Some(Time::ZERO), next)));
         times.retain(|&time| time < Time::MAX);
         times.sort_unstable();
@@ -136,13 +103,14 @@ impl<'a> World<'a> {
 
     /// Flows go on at once, with what is left of the links and by the paths that routers now choose.
     pub fn on_change_of_links(&mut self) {
-        for (resource, capacity) in self.fabric.resources.capacities_at(self.now, self.view) {
-            self.solver.set_capacity(resource, capacity, self.now);
+        let Medium { view, now, ref mut fabric, .. } = self.medium;
+        for (resource, capacity) in fabric.resources.capacities_at(now, view) {
+            self.solver.set_capacity(resource, capacity, now);
         }
-        if self.fabric.has_paths() && self.view.detours.last_change(self.now) == self.now {
-            self.fabric.forget_paths();
-            self.forget_plans();
-            for (cargo, share) in self.solver.take_all(self.now) {
+        if fabric.has_paths() && view.detours.last_change(now) == now {
+            fabric.forget_paths();
+            self.gatherings.forget_plans();
+            for (cargo, share) in self.solver.take_all(now) {
                 self.start_flow(cargo, share);
             }
         }

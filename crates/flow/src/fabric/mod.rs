@@ -6,14 +6,15 @@ mod tree;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use warpsim_model::{Bandwidth, Bytes, Time};
+use warpsim_model::{Bytes, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId, RouterId};
 use warpsim_net_topology::shortest_path;
 use warpsim_network::fluid::{Spreading, Strand, View};
 
-pub use self::resources::{Resources, Side};
+pub use self::resources::Resources;
+use self::resources::{Side, rate};
 use self::spread::Spreads;
-use crate::solver::Load;
+use crate::demand::Load;
 
 pub struct Fabric<'a> {
     view: View<'a>,
@@ -48,10 +49,6 @@ pub struct Leg {
     pub latency: f64,
 }
 
-pub fn rate(bandwidth: Bandwidth) -> f64 {
-    bandwidth.0 as f64 / 8e12
-}
-
 impl<'a> Fabric<'a> {
     pub fn new(view: View<'a>) -> Self {
         let (spreads, latencies) = Default::default();
@@ -72,7 +69,7 @@ impl<'a> Fabric<'a> {
     pub fn through_switch(&self, [from, to]: [EndpointId; 2], size: Bytes, loads: &mut Vec<Load>) -> Leg {
         let switch = self.view.servers.scale_up.expect("only such a switch takes messages past the NIC");
         let ports = [(from, Side::Sending), (to, Side::Receiving)];
-        loads.extend(ports.map(|(end, side)| (self.resources.port(position(self.view, end), side), 1.0)));
+        loads.extend(ports.map(|(end, side)| (self.resources.port(self.view.position(end), side), 1.0)));
         Leg { transfer: size.0 as f64 / rate(switch.bandwidth), latency: switch.latency.0 as f64 }
     }
 
@@ -115,9 +112,8 @@ impl<'a> Fabric<'a> {
 
     fn add_nics(&self, [from, to]: [EndpointId; 2], plane: u8, load: f32, loads: &mut Vec<Load>) {
         let nics = [(from, Side::Sending), (to, Side::Receiving)];
-        loads.extend(
-            nics.map(|(end, side)| (self.resources.nic(position(self.view, end), plane, side), load)),
-        );
+        loads
+            .extend(nics.map(|(end, side)| (self.resources.nic(self.view.position(end), plane, side), load)));
     }
 
     /// Adds those between routers, if there is a path. It returns whether there is.
@@ -169,10 +165,4 @@ impl<'a> Fabric<'a> {
             Latency([0.0, f64::from(view.mtu)].map(|payload| after(payload + self.overheads[0])))
         })
     }
-}
-
-/// How many endpoints have lower numbers.
-#[inline]
-pub fn position(view: View, endpoint: EndpointId) -> u32 {
-    view.placement.numbering.position(endpoint).expect("messages go between endpoints that exist")
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_model::Time;
+use warpsim_model::{Bandwidth, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_base::link::LinkKind;
 use warpsim_net_base::spans::is_within;
@@ -11,7 +11,6 @@ use warpsim_net_topology::layout::placement::Node;
 use warpsim_network::fluid::{Spreading, View};
 
 use super::tree::Tree;
-use super::{position, rate};
 
 #[derive(Clone, Copy)]
 pub enum Side {
@@ -163,8 +162,12 @@ impl Resources {
             },
         };
         Some((
-            self.nic(position(view, endpoint), plane, side),
+            self.nic(view.position(endpoint), plane, side),
             placement.attachment(endpoint, plane, topology).2,
         ))
     }
+}
+
+pub fn rate(bandwidth: Bandwidth) -> f64 {
+    bandwidth.0 as f64 / 8e12
 }

@@ -9,7 +9,7 @@ use warpsim_net_topology::topology::Trip;
 use warpsim_network::fluid::View;
 
 use super::Resources;
-use crate::solver::Load;
+use crate::demand::Load;
 
 /// All are forgotten once they have so many loads, which is 128 MiB of them.
 const MOST_KEPT: usize = 16 << 20;

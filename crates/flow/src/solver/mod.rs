@@ -7,16 +7,16 @@ mod pruning;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
+use slab::Slab;
 use warpsim_model::Time;
 
 use self::pruning::Known;
 use crate::calendar::Calendar;
-use crate::slab::Slab;
+use crate::demand::{Demand, Load};
 
 /// Rates may be out of date for this share of the time of the flow that has changed them, so that changes which are close
 /// together cost one solution.
@@ -25,27 +25,6 @@ const SLACK: f64 = 0.01;
 const PRECISION: f64 = 4096.0;
 /// Sums of loads are known to this share.
 const TOLERANCE: f64 = 1e-6;
-
-/// A resource, and the bytes that it carries for each of a flow's.
-pub type Load = (u32, f32);
-
-/// What a flow asks for. Flows that compete get the same rate.
-pub struct Demand {
-    pub loads: Rc<[Load]>,
-    pub bytes: f64,
-    /// Its rate when it is alone.
-    pub most: f64,
-    /// A higher one takes all that it can first.
-    pub class: u8,
-    /// Among the [`Known`] ones, if it is that.
-    place: Cell<usize>,
-}
-
-impl Demand {
-    pub fn new(loads: Rc<[Load]>, bytes: f64, most: f64, class: u8) -> Rc<Self> {
-        Rc::new(Self { loads, bytes, most, class, place: Cell::new(usize::MAX) })
-    }
-}
 
 struct Flow<T> {
     demand: Rc<Demand>,
@@ -69,7 +48,7 @@ struct Flow<T> {
 
 #[derive(Clone, Copy)]
 struct User {
-    flow: u32,
+    flow: usize,
     life: u32,
     load: f32,
 }
@@ -104,13 +83,13 @@ pub struct Solver<T> {
     flows: Slab<Flow<T>>,
     lives: u32,
     known: Known,
-    alarms: Calendar<u32>,
+    alarms: Calendar<usize>,
     /// The resources whose flows need new rates, by when.
     changed: Vec<u32>,
     due: Time,
     /// Room for a solution.
-    open: Vec<u32>,
-    ringing: Vec<u32>,
+    open: Vec<usize>,
+    ringing: Vec<usize>,
 }
 
 impl<T: Copy> Solver<T> {
@@ -160,7 +139,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// It returns one of them that is tight, if any is.
-    fn put_on_resources(&mut self, id: u32) -> Option<u32> {
+    fn put_on_resources(&mut self, id: usize) -> Option<u32> {
         let (flow, mut tight) = (&self.flows[id], None);
         for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
@@ -170,6 +149,10 @@ impl<T: Copy> Solver<T> {
             tight = if resource.is_tight() { Some(number) } else { tight };
         }
         tight
+    }
+
+    fn ids(&self) -> Vec<usize> {
+        self.flows.iter().map(|(id, _)| id).collect()
     }
 
     fn count_all_loads(&mut self) {
@@ -184,7 +167,7 @@ impl<T: Copy> Solver<T> {
             (resource.wanted, resource.live) = (0.0, 0);
             resource.users.clear();
         }
-        for id in self.flows.ids() {
+        for id in self.ids() {
             let flow = &mut self.flows[id];
             flow.loads = self.known.loads_of(&flow.demand).expect("a flow's demand is known");
             self.put_on_resources(id);
@@ -226,7 +209,7 @@ impl<T: Copy> Solver<T> {
 
     /// Stops all flows, and returns their cargoes, each with the share of its bytes that is still to go.
     pub fn take_all(&mut self, now: Time) -> Vec<(T, f64)> {
-        let ids = self.flows.ids();
+        let ids = self.ids();
         let take = |id| {
             let flow = self.remove(id, now);
             let left = flow.left - flow.rate * (now - flow.since).0 as f64;
@@ -235,12 +218,12 @@ impl<T: Copy> Solver<T> {
         ids.into_iter().map(take).collect()
     }
 
-    /// The flows that load a resource, each with its cargo.
-    pub fn users(&self, resource: u32) -> impl Iterator<Item = (&Demand, T)> {
+    /// Those of the flows that load a resource.
+    pub fn users(&self, resource: u32) -> impl Iterator<Item = &Demand> {
         let users = self.resources[resource as usize].users.iter();
         users
             .filter_map(|user| self.flows.get(user.flow).filter(|flow| flow.life == user.life))
-            .map(|flow| (&*flow.demand, flow.cargo))
+            .map(|flow| &*flow.demand)
     }
 
     /// How many times over its flows would fill a resource.
@@ -249,7 +232,7 @@ impl<T: Copy> Solver<T> {
         wanted / capacity
     }
 
-    fn remove(&mut self, id: u32, now: Time) -> Flow<T> {
+    fn remove(&mut self, id: usize, now: Time) -> Flow<T> {
         let flow = self.flows.remove(id);
         for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
@@ -301,7 +284,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// Opens the flows of the resources that are `seen`, and sees the tight resources of those, and so on.
-    fn gather(&mut self, open: &mut Vec<u32>, seen: &mut Vec<u32>) {
+    fn gather(&mut self, open: &mut Vec<usize>, seen: &mut Vec<u32>) {
         let mut visited = 0;
         while let Some(&number) = seen.get(visited) {
             visited += 1;
@@ -324,7 +307,7 @@ impl<T: Copy> Solver<T> {
 
     /// Raises the rates of a class's `open` flows together, each until it has its most or has filled a resource. They
     /// are in the order of their mosts.
-    fn fill(&mut self, open: &[u32], seen: &[u32], class: u8, now: Time) {
+    fn fill(&mut self, open: &[usize], seen: &[u32], class: u8, now: Time) {
         let mut shares = Vec::with_capacity(seen.len());
         for &number in seen {
             let resource = &mut self.resources[number as usize];
@@ -362,7 +345,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// Gives a flow this rate, or its most, if it is open. It returns whether it was.
-    fn fix(&mut self, id: u32, rate: f64, now: Time) -> bool {
+    fn fix(&mut self, id: usize, rate: f64, now: Time) -> bool {
         let flow = &mut self.flows[id];
         if !std::mem::replace(&mut flow.is_open, false) {
             return false;
@@ -378,7 +361,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// A flow has its first rate from its start.
-    fn set_rate(&mut self, id: u32, rate: f64, now: Time) {
+    fn set_rate(&mut self, id: usize, rate: f64, now: Time) {
         let flow = &mut self.flows[id];
         if !std::mem::replace(&mut flow.is_fresh, false) {
             if (rate - flow.rate).abs() <= TOLERANCE * rate {

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use super::{Demand, Load};
+use crate::demand::{Demand, Load};
 
 /// A resource is compared with no more than so many of its peers.
 const MOST_RIVALS: usize = 16;

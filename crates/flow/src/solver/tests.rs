@@ -17,7 +17,7 @@ fn random_demand(random: &mut Random) -> Rc<Demand> {
 /// A flow is max-min fair if it has its most, or if a resource is full on which no flow of its class has more, without those of
 /// lower classes. It returns how many lack their most.
 fn assert_fair(solver: &Solver<()>) -> usize {
-    let flows = Vec::from_iter(solver.flows.ids().into_iter().map(|id| &solver.flows[id]));
+    let flows = Vec::from_iter(solver.ids().into_iter().map(|id| &solver.flows[id]));
     let users = |resource: u32| {
         let load = move |flow: &Flow<()>| {
             flow.demand.loads.iter().find(|it| it.0 == resource).map(|it| f64::from(it.1))
@@ -57,14 +57,14 @@ fn rates_are_max_min_fair_as_flows_come_and_go_and_capacities_change() {
             }
             _ => {}
         }
-        if solver.flows.ids().len() < 8 {
+        if solver.ids().len() < 8 {
             solver.start(demands[random.below(6) as usize].clone(), 1.0, (), now);
         }
         solver.due = now;
         solver.solve_if_due(now);
         limited += assert_fair(&solver);
-        let is_pruned = |id: u32| solver.flows[id].loads.len() < solver.flows[id].demand.loads.len();
-        pruned += usize::from(solver.flows.ids().into_iter().any(is_pruned));
+        let is_pruned = |id: usize| solver.flows[id].loads.len() < solver.flows[id].demand.loads.len();
+        pruned += usize::from(solver.ids().into_iter().any(is_pruned));
     }
     assert!(ended.len() > 5000 && limited > 50_000 && pruned > 5000, "{} {limited} {pruned}", ended.len());
 }

@@ -55,6 +55,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// How many endpoints have lower numbers.
+    #[inline]
+    pub fn position(&self, endpoint: EndpointId) -> u32 {
+        self.placement.numbering.position(endpoint).expect("messages go between endpoints that exist")
+    }
+
     /// Whether it is a fat tree or a Clos, in which all the links that lead up from a group of switches are as good.
     pub fn is_tree(&self) -> bool {
         self.network.deadlock.is_topology_built_in

@@ -9,7 +9,6 @@ use warpsim_model::{Bytes, Portable, Time};
 
 use super::axes;
 use super::in_network;
-use super::library::gpu::Gpu;
 use super::part::Part;
 use super::phase::Direction::{FromRoot, ToRoot};
 use super::phase::Order::{FurthestFirst, NearestFirst};
@@ -466,12 +465,6 @@ impl Collective {
 
     pub fn block(&self) -> Bytes {
         Bytes(self.vector.0.div_ceil(self.ranks.into()))
-    }
-
-    /// How long after a rank's start its first messages leave.
-    pub fn lead(&self, costs: &HostCosts, library: Option<&Gpu>) -> Time {
-        let launch = library.filter(|_| self.ranks > 1).map_or(Time::ZERO, |library| library.lead(self));
-        self.preparation(costs).saturating_add(launch)
     }
 
     /// How long a rank takes to get its temporary buffer and to copy its data into place, as the usual MPI

@@ -28,7 +28,9 @@ impl Estimate {
         for (count, size, is_local) in collective.messages() {
             self.messages(times * count, size, is_local, entry);
             if collective.is_sliced() && !(is_local && entry.servers().scale_up.is_some()) {
-                self.volume.messages += times * count * f64::from(Slices::new(entry).count(size) - 1);
+                self.volume.messages += times
+                    * count
+                    * f64::from(Slices::new(entry.mtu(), entry.has_connections()).count(size) - 1);
             }
         }
         let costs = entry.host_costs();

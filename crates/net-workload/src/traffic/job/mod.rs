@@ -18,6 +18,7 @@ mod collective;
 mod description;
 mod double_tree;
 mod estimate;
+mod group;
 mod groups;
 mod in_network;
 pub mod inference;
@@ -39,6 +40,7 @@ mod split;
 pub mod stencil;
 pub mod training;
 mod transformer;
+mod whole;
 
 pub use self::pattern::{Job, Ranks};
 pub(super) use self::program::{News, Program, Task};

@@ -7,10 +7,11 @@ use super::account::{self, Extent};
 use super::description;
 use super::groups::Groups;
 use super::library::{self, gpu::Gpu};
-use super::outline::{Gathering, Outline, Setting};
+use super::outline::{Gathering, Outline};
 use super::program::{News, Program};
 use super::rank::{NOTICE_TAGS, Rank, Turn};
 use super::slices::Slices;
+use super::whole::{self, Setting};
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::layout::servers::Servers;
@@ -66,7 +67,7 @@ impl<P: Program> Job<P> {
             members: entry.members.clone(),
             costs: *entry.host_costs(),
             library: library::costs(entry),
-            slices: Slices::new(entry),
+            slices: Slices::new(entry.mtu(), entry.has_connections()),
             extent: Extent { start: entry.start, ranks, iterations },
             volume,
             idle: entry.scope.selections[0].count.saturating_sub(ranks),
@@ -253,7 +254,7 @@ impl<P: Program> Workload for Job<P> {
     fn outline<'a>(&'a self, gathering: Gathering, servers: &'a Servers) -> Option<Box<dyn Outline + 'a>> {
         let Self { program, members, groups, costs, .. } = self;
         let (library, slices) = (self.library.as_ref(), self.slices);
-        Some(gathering.outline(Setting { program, members, groups, costs, library, slices, servers }))
+        Some(whole::outline(gathering, Setting { program, members, groups, costs, library, slices, servers }))
     }
 
     fn conclude(&self, totals: &Totals) -> Option<Conclusion> {

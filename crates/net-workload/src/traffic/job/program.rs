@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
+pub use super::group::Group;
 use super::split::Split;
 use super::transformer::grid::Grid;
 use crate::state::State;
@@ -248,11 +249,4 @@ impl Task {
     pub fn resource(&self) -> Option<Resource> {
         if let Self::Occupy(resource, _) = *self { Some(resource) } else { None }
     }
-}
-
-/// Evenly spaced ranks, or whatever else [`Program::member`] makes of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub struct Group {
-    pub first: u32,
-    pub stride: u32,
 }

@@ -10,6 +10,7 @@ use super::account::Account;
 use super::collective::Step;
 use super::groups::Groups;
 use super::in_network::InNetwork;
+use super::library;
 use super::library::gpu::{Gpu, Sent};
 use super::outline::{Gathering, Meeting};
 use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
@@ -256,7 +257,7 @@ impl<P: Program> Turn<'_, P> {
                 }
                 Task::Collective { .. } if self.host.gathers() && self.hand_to_host(running) => false,
                 Task::Collective { collective, .. } => {
-                    self.is_done_at_once(collective.lead(self.costs, self.library), running)
+                    self.is_done_at_once(library::lead(&collective, self.costs, self.library), running)
                 }
                 Task::Send { to, size, tag } if self.rank.is_leader => {
                     let convoy = Gathering::convoy([self.rank.number, to], size);
@@ -366,8 +367,12 @@ impl<P: Program> Turn<'_, P> {
         };
         if collective.is_sliced() {
             let awaited = self.send_in_slices(&step, group, tag)?;
-            running.sent_at =
-                self.host.now() + self.slices.pace(&collective, step.size, self.host.bandwidth());
+            running.sent_at = self.host.now()
+                + self.slices.pace(
+                    [collective.ranks, collective.spread.per_server],
+                    step.size,
+                    self.host.bandwidth(),
+                );
             return Ok(self.receive(tag, awaited, *running)? && self.end_step(running));
         }
         let (mut sent, sizing) = (Sent::default(), self.program.sizing(running.id, &self.rank.progress));

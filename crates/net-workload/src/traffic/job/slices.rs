@@ -6,9 +6,6 @@
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use super::collective::Collective;
-use crate::traffic::blueprint::Blueprint;
-
 /// A few of these fit in a switch's buffer, and smaller ones would only add messages.
 pub const SMALLEST: Bytes = Bytes(8 << 10);
 
@@ -22,22 +19,18 @@ pub struct Slices {
 
 impl Slices {
     /// They are whole packets.
-    pub fn new(entry: &Blueprint) -> Self {
-        Self { size: Bytes(SMALLEST.0.next_multiple_of(entry.mtu().0)), are_paced: entry.has_connections() }
+    pub fn new(mtu: Bytes, has_connections: bool) -> Self {
+        Self { size: Bytes(SMALLEST.0.next_multiple_of(mtu.0)), are_paced: has_connections }
     }
 
     pub fn count(self, message: Bytes) -> u32 {
         (message.0 / self.size.0).clamp(1, (u32::MAX / 4).into()) as u32
     }
 
-    /// How long a step lasts at least, whose messages have this `size`, at a rank whose links have this `bandwidth`.
-    pub fn pace(self, collective: &Collective, size: Bytes, bandwidth: Bandwidth) -> Time {
-        let is_paced = self.are_paced && self.count(size) > 1 && collective.spread.per_server == 1;
-        if is_paced {
-            bandwidth.time_for(size * u64::from(2 * (collective.ranks - 1).min(2)))
-        } else {
-            Time::ZERO
-        }
+    /// How long a step lasts at least among so many ranks, if its messages have this `size` and their links this `bandwidth`.
+    pub fn pace(self, [ranks, per_server]: [u32; 2], size: Bytes, bandwidth: Bandwidth) -> Time {
+        let is_paced = self.are_paced && self.count(size) > 1 && per_server == 1;
+        if is_paced { bandwidth.time_for(size * u64::from(2 * (ranks - 1).min(2))) } else { Time::ZERO }
     }
 
     /// The bytes of a message in its first so many slices. The last takes what is left over.

@@ -6,8 +6,11 @@
 pub mod gpu;
 mod mpi;
 
+use warpsim_model::Time;
+
 use self::gpu::Gpu;
 use super::collective::{Algorithm, Collective};
+use crate::host_costs::HostCosts;
 use crate::scenario::server_keys::LibraryKind;
 use crate::traffic::blueprint::Blueprint;
 
@@ -37,4 +40,11 @@ pub fn choose(collective: Collective, named: Option<Algorithm>, entry: &Blueprin
         LibraryKind::Axes | LibraryKind::Mpi => mpi::algorithm(&collective),
     };
     Collective { algorithm: named.unwrap_or(algorithm), ..collective }
+}
+
+/// How long after a rank has begun a collective its first messages leave.
+pub fn lead(collective: &Collective, costs: &HostCosts, library: Option<&Gpu>) -> Time {
+    let launch =
+        library.filter(|_| collective.ranks > 1).map_or(Time::ZERO, |library| library.lead(collective));
+    collective.preparation(costs).saturating_add(launch)
 }

@@ -13,7 +13,6 @@ use super::plan::Training;
 use super::recipe::Sharding;
 use super::schedule::{Order, Pass, Phase, Turn};
 use super::stage::Stage;
-use super::team::Team;
 use crate::traffic::host::Activity;
 use crate::traffic::job::program::{Task, take_tags};
 use crate::traffic::job::transformer::experts::Way;
@@ -53,6 +52,15 @@ pub struct Progress {
     /// For the two lanes, the weights and the gradients.
     next_tag: [u32; 4],
     current: Iteration,
+}
+
+/// What a leader keeps for its [team](super::team).
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Team {
+    /// Of its ranks, the straggler whose experts are busiest.
+    pub straggler: Option<u32>,
+    /// All that each rank has computed, as [`Work`].
+    pub worked: [f64; 2],
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

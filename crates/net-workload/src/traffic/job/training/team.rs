@@ -2,21 +2,12 @@
 
 use std::cell::Cell;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::Time;
 
 use super::computing::Work;
-use super::executor::{Pace, Progress};
+use super::executor::{Pace, Progress, Team};
 use super::plan::Training;
 use crate::traffic::job::program::Task;
-
-#[derive(Debug, Serialize, Deserialize, Portable)]
-pub struct Team {
-    /// Of its ranks, the straggler whose experts are busiest.
-    straggler: Option<u32>,
-    /// All that each rank has computed, as [`Work`].
-    worked: [f64; 2],
-}
 
 impl Training {
     pub(super) fn team_of(&self, leader: u32) -> Team {
