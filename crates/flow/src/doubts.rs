@@ -11,6 +11,7 @@ use crate::solver::Solver;
 
 /// A NIC has an incast if it is sent so many times what it can take.
 const INCAST: f64 = 2.5;
+const FIRST_BUDGET: isize = 1 << 22;
 
 /// The time that a flow takes across the fabric if it is alone, and how much of that is latency.
 #[derive(Clone, Copy, Default)]
@@ -27,14 +28,14 @@ pub struct Doubts {
     has_victims: bool,
     /// The NICs that have had an incast since the last look for victims.
     flooded: BTreeSet<u32>,
-    /// The next look is after so many more flows, so that looks take no longer than the flows do.
-    patience: usize,
+    /// How many more loads those looks may visit. Each flow adds to it, so that they take no longer than the flows do.
+    budget: isize,
 }
 
 impl Doubts {
     pub fn new(view: View) -> Self {
-        let (travel, has_victims, flooded, patience) = Default::default();
-        Self { travel, may_have_victims: view.is_lossless(), has_victims, flooded, patience }
+        let (travel, has_victims, flooded) = Default::default();
+        Self { travel, may_have_victims: view.is_lossless(), has_victims, flooded, budget: FIRST_BUDGET }
     }
 
     pub fn note_travel(&mut self, Travel { latency, whole }: Travel) {
@@ -48,19 +49,19 @@ impl Doubts {
         }
         let is_flooded = |&nic: &u32| resources.is_receiving_nic(nic) && solver.pressure(nic) > INCAST;
         self.flooded.extend(demand.loads.iter().map(|load| load.0).filter(is_flooded));
-        self.patience = self.patience.saturating_sub(8 * demand.loads.len());
-        if self.patience > 0 {
+        self.budget += demand.loads.len() as isize;
+        if self.budget < 0 {
             return;
         }
         self.flooded.retain(is_flooded);
         for &nic in &self.flooded {
             let loads =
-                solver.users(nic).flat_map(|demand| demand.loads.iter()).inspect(|_| self.patience += 1);
+                solver.users(nic).flat_map(|demand| demand.loads.iter()).inspect(|_| self.budget -= 1);
             let links =
                 BTreeSet::from_iter(loads.map(|load| load.0).filter(|&it| resources.is_between_routers(it)));
             let mut sharers = links.into_iter().flat_map(|link| solver.users(link));
             self.has_victims |= sharers.any(|demand| {
-                self.patience += demand.loads.len();
+                self.budget -= demand.loads.len() as isize;
                 !demand.loads.iter().any(|(resource, _): &Load| is_flooded(resource))
             });
         }
@@ -84,8 +85,8 @@ impl Doubts {
             (
                 has_failures,
                 "failed_links",
-                "Links are down in this run. The estimate has what they no longer carry, but not the time that it takes to send \
-                 lost packets again.",
+                "Links are down in this run. The estimate has what they no longer carry, but little of the time that it takes to \
+                 recover lost packets.",
             ),
         ];
         doubts

@@ -156,14 +156,14 @@ impl Gatherings {
         self.plan(id, medium).stages[stage].demand.clone()
     }
 
-    /// The last byte of its stage has left its line, which this returns.
-    pub fn on_sent(&mut self, id: usize, medium: &mut Medium) -> Option<Line> {
+    /// Its stage has left its line, which this returns. What it has lost is sent again by its `end`.
+    pub fn on_sent(&mut self, id: usize, end: Time, medium: &mut Medium) -> Option<Line> {
         let (own, now) = (&mut self.all[id], medium.now);
         let Gathered { stage, since, line, .. } = *own;
         own.stage += 1;
         let plan = self.plan(id, medium);
         let end =
-            now.saturating_add(plan.stages[stage].tail).max(since.saturating_add(plan.stages[stage].least));
+            end.saturating_add(plan.stages[stage].tail).max(since.saturating_add(plan.stages[stage].least));
         let pause = if stage + 1 < plan.stages.len() { plan.hop } else { Time::ZERO };
         medium.schedule(rounded(end.saturating_add(pause), since).saturating_sub(now), Event::Stage(id));
         line

@@ -19,6 +19,7 @@ mod fabric;
 mod gatherings;
 mod host;
 mod lines;
+mod losses;
 mod medium;
 mod messages;
 mod plan;

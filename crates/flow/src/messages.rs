@@ -73,9 +73,9 @@ impl Messages {
         Demand::new(loads[..].into(), bytes, bytes / leg.transfer.max(1.0), class)
     }
 
-    /// Its last byte has left its line, which this returns.
-    pub fn on_sent(&mut self, id: usize, medium: &mut Medium) -> Option<Line> {
-        medium.schedule(self.all[id].latency, Event::Arrived(id));
+    /// It has left its line, which this returns. What it has lost is sent again by its `end`.
+    pub fn on_sent(&mut self, id: usize, end: Time, medium: &mut Medium) -> Option<Line> {
+        medium.schedule((end - medium.now).saturating_add(self.all[id].latency), Event::Arrived(id));
         self.line(id, medium)
     }
 

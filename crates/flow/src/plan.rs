@@ -99,7 +99,7 @@ impl Planner {
                 rings,
                 hop: hop.0 as f64,
                 is_one_step: stage.steps.len() == 1,
-                share_of_wait: if stage.is_ring && rings > 1 { 0.5 } else { 1.0 },
+                share_of_wait: if rings > 1 { 0.5 } else { 1.0 },
                 used: Vec::new(),
                 used_in_step: Vec::new(),
                 sendings: Vec::new(),

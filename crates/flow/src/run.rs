@@ -79,7 +79,7 @@ impl<'a> Run<'a> {
             }
             world.medium.now = next;
             world.solver.take_ended(next, &mut ended);
-            ended.drain(..).for_each(|cargo| world.end_flow(cargo));
+            ended.drain(..).for_each(|flow| world.end_flow(flow));
             world.medium.calendar.take(next, &mut events);
             for &event in &events {
                 self.handle(event)?;

@@ -8,9 +8,10 @@ use warpsim_network::fluid::View;
 use crate::event::Cargo;
 use crate::gatherings::Gatherings;
 use crate::lines::{Line, Lines};
+use crate::losses::Losses;
 use crate::medium::Medium;
 use crate::messages::Messages;
-use crate::solver::Solver;
+use crate::solver::{Ended, Solver};
 
 pub struct Endpoint {
     pub id: EndpointId,
@@ -33,6 +34,7 @@ pub struct World<'a> {
     pub medium: Medium<'a>,
     pub solver: Solver<Cargo>,
     lines: Lines,
+    losses: Losses,
     pub messages: Messages,
     pub gatherings: Gatherings,
     /// By position.
@@ -53,6 +55,7 @@ impl<'a> World<'a> {
         Self {
             solver: Solver::new(&medium.fabric.resources.capacities()),
             lines: Lines::default(),
+            losses: Losses::new(view, &medium.fabric.resources),
             messages: Messages::default(),
             gatherings: Gatherings::new(&medium.fabric),
             endpoints: (0..numbering.count()).map(|position| endpoint(numbering.nth(position))).collect(),
@@ -79,10 +82,11 @@ impl<'a> World<'a> {
         medium.doubts.note_flow(&demand, &self.solver, &medium.fabric.resources);
     }
 
-    pub fn end_flow(&mut self, cargo: Cargo) {
+    pub fn end_flow(&mut self, Ended { cargo, demand, born }: Ended<Cargo>) {
+        let end = self.losses.end_of(&demand, born..self.medium.now);
         let line = match cargo {
-            Cargo::Message(id) => self.messages.on_sent(id, &mut self.medium),
-            Cargo::Gathering(id) => self.gatherings.on_sent(id, &mut self.medium),
+            Cargo::Message(id) => self.messages.on_sent(id, end, &mut self.medium),
+            Cargo::Gathering(id) => self.gatherings.on_sent(id, end, &mut self.medium),
         };
         if let Some(next) = line.and_then(|line| self.lines.leave(line)) {
             self.start_flow(next, 1.0);

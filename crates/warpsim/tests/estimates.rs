@@ -36,6 +36,9 @@ const EXPERTS: &str = "traffic = [{ kind = 'training', layers = 2, hidden = 512,
 const DENSE: &str = "traffic = [{ kind = 'training', layers = 4, hidden = 512, sequence = 1024, batch = 16, schedule = 'dualpipe', \
     sharding = 'optimizer', stragglers = { count = 2, slowdown = 3.0 }, parallel = { tensor = 2, context = 2, pipeline = 2, data = 4 } }]";
 
+const INFERENCE: &str = "traffic = [{ kind = 'inference', layers = 2, hidden = 512, requests = 20, rate = 2000, \
+    prompt = 256, output = 4, parallel.tensor = 8 }]";
+
 /// [`SITE`], with each of these lines in place of the one that has its key.
 struct Design(TempDir);
 
@@ -109,7 +112,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
             "traffic = [{{ kind = 'alltoall', size = '128KiB', name = 'a' }}, {{ kind = 'alltoall', size = '128KiB', {keys} }}]"
         )
     };
-    let cases: [(&str, &[&str]); 12] = [
+    let cases: [(&str, &[&str]); 13] = [
         ("forwarded tokens", &[]),
         ("skewed experts", &[EXPERTS]),
         ("teams with stragglers", &[DENSE]),
@@ -118,6 +121,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
             &[&DENSE.replace("}]", ", name = 'a' }, { kind = 'alltoall', size = '64KiB', after = 'a' }]")],
         ),
         ("two jobs on the same connections", &[NO_SERVERS, FULL_TREE, &two("start = '100us'")]),
+        ("an inference service", &[INFERENCE]),
         ("a broadcast", &["traffic = [{ kind = 'collective', operation = 'broadcast', size = '4MiB' }]"]),
         ("lone messages", &[NO_SERVERS, CREDITS, PERMUTATION]),
         ("a host's costs", &[NO_SERVERS, "host = { message_overhead = '100us' }"]),
@@ -139,7 +143,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
 fn each_kind_of_fabric_is_near_its_packets() {
     let topology = |keys: &str| format!("topology = {{ {keys} }}");
     let local = "links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', local = '200ns', global = '300ns' } }";
-    let cases: [(&str, &[&str]); 6] = [
+    let cases: [(&str, &[&str]); 7] = [
         ("three tiers", &[local, &topology("kind = 'clos', children = [4, 4, 2], parents = [1, 4, 1]")]),
         ("planes", &[&topology("kind = 'clos', children = [8, 4], parents = [1, 2], planes = 2")]),
         (
@@ -156,6 +160,14 @@ fn each_kind_of_fabric_is_near_its_packets() {
                 NO_SERVERS,
                 CREDITS,
                 &topology("kind = 'hyperx', dimensions = [4, 2], endpoints_per_router = 4"),
+            ],
+        ),
+        (
+            "one that fails silently",
+            &[
+                CREDITS,
+                "hello = { every = '20us', dead_after = 3 }",
+                "faults = [{ kind = 'link-down', random = 2, at = '100us' }]",
             ],
         ),
         ("a link that fails", &["faults = [{ kind = 'link-down', routers = [0, 4], at = '100us' }]"]),
@@ -249,7 +261,7 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
         )
     };
     let in_network = "traffic = [{ kind = 'allreduce', size = '1MiB', algorithm = 'in-network' }]";
-    let cases: [(&str, &[&str]); 10] = [
+    let cases: [(&str, &[&str]); 11] = [
         ("links.loss", &[&links("loss = 1e-4")]),
         ("links.slow", &[&links("slow = [{ router = 0, bit_error_rate = 1e-9 }]")]),
         ("router.buffer", &[&CREDITS.replace("128KiB", "8KiB")]),
@@ -257,6 +269,7 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
         ("routing.kind", &[&CREDITS.replace("adaptive", "ugal")]),
         ("router.reduction", &[&CREDITS.replace("buffer", "reduction = true, buffer"), in_network]),
         ("faults", &["faults = [{ kind = 'link-down', routers = [0, 4], at = '1us', silent = true }]"]),
+        ("transport.recovery", &["transport = { kind = 'roce' }", "routing = { kind = 'adaptive' }"]),
         ("circuits", &["circuits = [{ connect = [[0, 4]] }]"]),
         ("faults.0.kind", &[CREDITS, "faults = [{ kind = 'duplicate-credit', router = 0, at = '1us' }]"]),
         ("expect.0.figure", &["expect = [{ figure = 'message_latency_ps.p99', at_most = '1s' }]"]),
@@ -273,7 +286,7 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
 #[test]
 fn what_flows_know_little_of_gets_a_warning() {
     let incast = "{ kind = 'incast', arrivals = 'together', messages = 1, size = '4MiB', endpoints = { first = 8, count = 8 }, to = [0] }";
-    let victim = "{ kind = 'allreduce', size = '4MiB', endpoints = { list = [1, 17] } }";
+    let victim = "{ kind = 'allreduce', size = '4MiB', start = '50us', endpoints = { list = [1, 17] } }";
     let cases: [(&[&str], &[&str]); 6] = [
         (&[], &[]),
         (&["dcqcn"], &["transport = { kind = 'roce' }", "router = { kind = 'ethernet', delay = '300ns' }"]),

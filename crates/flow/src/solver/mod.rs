@@ -77,6 +77,12 @@ impl Resource {
     }
 }
 
+pub struct Ended<T> {
+    pub cargo: T,
+    pub demand: Rc<Demand>,
+    pub born: Time,
+}
+
 /// Each flow has a cargo, which is given back at its end.
 pub struct Solver<T> {
     resources: Vec<Resource>,
@@ -189,8 +195,8 @@ impl<T: Copy> Solver<T> {
         }
     }
 
-    /// Adds the cargo of each flow that has `ended` by now.
-    pub fn take_ended(&mut self, now: Time, ended: &mut Vec<T>) {
+    /// Adds each flow that has `ended` by now.
+    pub fn take_ended(&mut self, now: Time, ended: &mut Vec<Ended<T>>) {
         let mut ringing = std::mem::take(&mut self.ringing);
         self.alarms.take(now, &mut ringing);
         for &id in &ringing {
@@ -198,7 +204,8 @@ impl<T: Copy> Solver<T> {
                 continue;
             };
             if end <= now {
-                ended.push(self.remove(id, now).cargo);
+                let Flow { cargo, demand, born, .. } = self.remove(id, now);
+                ended.push(Ended { cargo, demand, born });
             } else {
                 self.flows[id].alarm = end;
                 self.alarms.push(end, id);

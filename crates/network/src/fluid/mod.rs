@@ -96,6 +96,11 @@ impl<'a> View<'a> {
         }
     }
 
+    /// How long a sender waits before it sends a lost packet again.
+    pub fn timeout(&self) -> Time {
+        self.network.transport.retransmit_after
+    }
+
     /// How long a lone packet of so many wire `bytes` takes over these links.
     pub fn transit(&self, path: &[LinkKind], bytes: Bytes) -> Time {
         let stages = path.iter().map(|&link| Stage { link, rate: self.links[link].bandwidth, ahead: 0 });

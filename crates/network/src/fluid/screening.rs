@@ -49,7 +49,6 @@ const IGNORED: &[&str] = &[
     "transport.max_retries",
     "transport.max_trims",
     "transport.recovery",
-    "transport.retransmit_after",
 ];
 
 const DCQCN: &str = "Flows share links fairly, and under DCQCN they don't. Where they collide, an estimate can be short by \
@@ -79,9 +78,9 @@ impl View<'_> {
                 "The estimate sprays each flow over all its paths. With so few `transport.entropies` it takes only some.",
             ),
             (
-                !self.is_tree() && self.spreading() == Spreading::Adaptive,
-                "adaptive_paths",
-                "The estimate spreads each flow evenly over its shortest paths. Outside a tree, packets that avoid load may do better.",
+                !self.is_tree(),
+                "not_a_tree",
+                "Estimates are meant for fat trees and Clos networks. On longer paths congestion spreads further, and they can be short by half.",
             ),
         ];
         let warnings = doubts.into_iter().filter(|doubt| doubt.0);
@@ -101,10 +100,13 @@ impl View<'_> {
         let (network, links) = (self.network, self.links);
         let has_errors = links.numbers().any(|link| links.condition(link).bit_error_rate > 0.0);
         let errors_key = if links.given.bit_error_rate > 0.0 { "links.bit_error_rate" } else { "links.slow" };
+        let goes_back = network.nic.as_ref().is_some_and(|nic| !nic.is_selective)
+            && self.spreading() != Spreading::Pinned;
         let spots = [
             (links.given.loss > 0.0, "links.loss", "packets that links corrupt"),
             (has_errors, errors_key, "packets that links corrupt"),
             (self.has_unnoticed_outage(), "faults", "a link that loses packets and is never noticed"),
+            (goes_back, "transport.recovery", "go-back-N where packets overtake each other"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),
             (network.forest.len() > 0, "router.reduction", "switches that reduce"),
             (!network.deadlock.is_rule_built_in, "routing.kind", "a routing rule of your own"),

@@ -18,6 +18,8 @@ use super::Job;
 use super::pattern::Ranks;
 use crate::ids::EndpointId;
 use crate::latency_figures::{distribution, spread};
+use crate::layout::servers::Servers;
+use crate::traffic::job::outline::{Gathering, Outline};
 use crate::traffic::{Conclusion, Host, Pattern, Tally, Totals, Volume, Workload};
 
 pub const ABOUT: &str = "A transformer serves requests, which are batched as they come.";
@@ -120,6 +122,10 @@ impl Workload for Inference {
 
     fn requests(&self) -> Option<u64> {
         Some(self.job.program.requests.len() as u64)
+    }
+
+    fn outline<'a>(&'a self, gathering: Gathering, servers: &'a Servers) -> Option<Box<dyn Outline + 'a>> {
+        self.job.outline(gathering, servers)
     }
 
     fn footprint(&self) -> Bytes {
