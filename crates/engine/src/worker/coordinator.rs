@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use warpsim_model::kernel::{Key, Spacing};
-use warpsim_model::{Model, Segment, Time, prefetch_one};
+use warpsim_model::{Model, Segment, Time};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::choice::{Merging, SOLO_ROUNDS, Sharing};
@@ -13,10 +13,10 @@ use super::long_window::LongWindows;
 use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
-use crate::gvt::fronts::{self, Fronts};
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 use crate::round::long_window::Verdict;
+use crate::round::mode::{Ahead, Mode};
 use crate::round::options::{Optimism, Options};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::routes::Routes;
@@ -45,10 +45,6 @@ pub(super) struct Coordinator {
     exchange: Option<Exchange>,
     /// No other host can send anything before this.
     safe: Key,
-    /// The same for each layer, if that saves exchanges.
-    pub fronts: Option<Fronts>,
-    /// Whether its own blocks use those. Other hosts' may all the same, so it tells them that it lags, and cuts where they do.
-    pub runs_to_fronts: bool,
     /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
     /// round before.
     goal: Key,
@@ -72,6 +68,8 @@ pub(super) struct Coordinator {
     /// The lookahead that they divide.
     divided: Option<Time>,
     window: Window,
+    /// What that allows in this round of GVT.
+    ahead: Ahead,
     long_windows: LongWindows,
     /// The earliest event that came from another host in the last round.
     imported: Key,
@@ -112,22 +110,18 @@ impl Coordinator {
         let termination = Termination::new(cuts, options.is_cautious);
         Self {
             plan: RoundPlan {
-                decision: None,
+                mode: Mode::Start,
                 base: start,
                 mail_base: start,
                 horizon: Key::ZERO,
-                fronts: Vec::new(),
                 has_advanced: true,
-                long_window: None,
                 verdict: None,
                 holds_frames: false,
                 bucket_length: Time::ZERO,
-                limit: Key::ZERO,
-                is_certain: false,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
+                overload: usize::MAX,
                 gvt_rounds: 0,
-                is_storm: false,
                 may_send_early: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
@@ -141,8 +135,6 @@ impl Coordinator {
             host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
-            fronts: None,
-            runs_to_fronts: false,
             goal: Key::ZERO,
             reached: Key::ZERO,
             work: 0,
@@ -157,6 +149,7 @@ impl Coordinator {
             divided: None,
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
+            ahead: Ahead::NONE,
             long_windows: LongWindows::new(options, host),
             imported: Key::MAX,
             counts: Report::EMPTY,
@@ -189,91 +182,70 @@ impl Coordinator {
         let mut host = Report { pace: self.measure_pace(&round, clock), ..host };
         host.window = self.long_windows.note_round(&round, self.imported, &mut self.plan);
         host.window.is_restless |= self.is_restless(host.gvt());
-        if let Some(window) = &self.plan.long_window {
+        if let Mode::LongWindow(window) = &self.plan.mode {
             (self.goal, host.last_real) = (window.end(), window.last_real);
-        }
-        if let Some(fronts) = &mut self.fronts {
-            if self.runs_to_fronts && self.plan.long_window.is_none() {
-                fronts.note_round(&self.plan.fronts, round.lag, host.gvt().time());
-            }
-            host.lag = fronts.lag();
         }
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
                 self.work += round.processed;
                 let is_busy =
-                    self.plan.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
+                    self.ahead.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
-                let is_done =
-                    is_done && !self.fronts.as_ref().is_some_and(|it| it.can_go_on(&self.plan.fronts));
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
-                    self.plan.holds_frames = self.plan.long_window.is_some() || !host.window.is_restless;
                     // The report says how far the host has run.
-                    self.plan.long_window.iter().for_each(|window| window.end_by(Time::ZERO));
+                    let window = self.plan.mode.long_window().inspect(|window| window.end_by(Time::ZERO));
+                    self.plan.holds_frames = window.is_some() || !host.window.is_restless;
                 }
                 let run = exchange.advance(&host, is_done, &mut self.plan.reports);
                 run.map(|run| self.termination.check(run)).transpose()?
             }
             None => Some(host),
         };
-        let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
-        if self.plan.long_window.is_none() {
+        let before = (self.plan.horizon, self.ahead.limit, self.plan.last_real);
+        if !self.is_in_window() {
             self.plan.last_real = self.plan.last_real.max(host.last_real);
         }
         let last_gvt = self.termination.gvt();
         self.plan.verdict =
             run.and_then(|run| self.long_windows.close(&run, last_gvt, self.stride.span(), &mut self.plan));
         let (host, run) = (self.without_undone(host), run.map(|run| self.without_undone(run)));
-        self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run, least_delay)));
+        let decision = run.map_or(Decision::Continue, |run| self.decide(&run, least_delay));
         self.plan.base = host.gvt().min(self.safe).time();
         self.set_bounds(host.gvt());
+        // A long window lasts until the next GVT.
+        if run.is_some() || !self.is_in_window() {
+            self.plan.mode = Mode::after(decision, self.ahead);
+        }
         if let Some(run) = run.filter(|run| run.gvt() > last_gvt && self.may_open_long_window(run)) {
             self.long_windows.open(run.gvt(), self.stride.span(), &mut self.plan);
         }
-        if let Some(window) = &self.plan.long_window {
+        if let Mode::LongWindow(window) = &self.plan.mode {
             let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
             self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
         }
-        self.plan.has_advanced =
-            self.plan_fronts(run) || self.plan.horizon > before.0 || self.plan.verdict.is_some();
+        self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
         self.plan.may_send_early = self.exchange.is_some()
             && self.plan.gvt_rounds >= self.anti_messages_gone
-            && self.plan.long_window.is_none()
+            && !self.is_in_window()
             && self.plan.verdict.is_none();
 
-        let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
+        let has_changed = before != (self.plan.horizon, self.ahead.limit, self.plan.last_real);
         if self.exchange.is_none() {
-            let is_long = self.plan.long_window.is_some() || self.plan.verdict == Some(Verdict::Undo);
+            let is_long = self.is_in_window() || self.plan.verdict == Some(Verdict::Undo);
             let planned = self.sharing.plan_round(is_long);
             self.solo_work = if self.is_always_solo() { Some(usize::MAX) } else { planned };
         }
         Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
     }
 
-    fn is_always_solo(&self) -> bool {
-        self.workers == 1 || self.balancer.is_merged()
+    fn is_in_window(&self) -> bool {
+        self.plan.mode.long_window().is_some()
     }
 
-    /// Plans the fronts of the next round, after a round that may have ended one of GVT. Says whether there are any.
-    fn plan_fronts(&mut self, run: Option<Report>) -> bool {
-        let Some(fronts) = &mut self.fronts else { return false };
-        if let Some(run) = run {
-            // All hosts must get the same fronts. Each one's own `safe` depends on its buckets and its optimism.
-            let safe = horizon(run.gvt(), self.stride.span()).min(self.plan.barrier).time();
-            let gvt = run.gvt().time();
-            // A stride that is short has work enough.
-            let is_full = self.stride.span() == self.host_lookahead;
-            let furthest = if is_full { fronts::furthest(gvt, self.host_lookahead) } else { safe };
-            fronts.advance(gvt, run.lag, safe..furthest.min(self.plan.barrier.time()));
-        }
-        self.plan.fronts.clear();
-        let has_reported = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
-        if !has_reported && self.runs_to_fronts && self.plan.long_window.is_none() {
-            self.plan.fronts.extend(fronts.next());
-        }
-        !self.plan.fronts.is_empty()
+    fn is_always_solo(&self) -> bool {
+        self.workers == 1 || self.balancer.is_merged()
     }
 
     /// Whether a host that has got to `host_gvt` wants a plain round of GVT next, or may send more in this one.
@@ -282,14 +254,14 @@ impl Coordinator {
             && !self.window.is_open()
             && host_gvt >= self.safe.max(self.plan.horizon);
         self.balancer.postponed.is_some()
-            || self.exchange.is_some() && self.plan.long_window.is_none() && !is_waiting_for_window
+            || self.exchange.is_some() && !self.is_in_window() && !is_waiting_for_window
     }
 
     fn may_open_long_window(&self, run: &Report) -> bool {
         self.long_windows.is_due()
             && !run.window.is_restless
             && !self.window.is_open()
-            && self.plan.decision == Some(Decision::Continue)
+            && matches!(self.plan.mode, Mode::Plain(_))
             && self.stride.span() == self.lookahead()
     }
 
@@ -315,31 +287,36 @@ impl Coordinator {
 
     /// Merges the workers' reports.
     pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
-        // The whole host waits for this, and most of what it reads is in other cores' caches.
-        if self.solo_work.is_none() {
-            prefetch_one(self);
-            outputs.prefetch();
+        self.sharing.prefetch();
+        let (mut brief, mut report) = (Report::EMPTY, Report::EMPTY);
+        #[inline(always)]
+        fn add(all: &mut Report, own: Report) {
+            *all = all.merge(own);
+            (all.pace.busiest, all.window.work) =
+                (all.pace.busiest.max(own.committed), all.window.work.max(own.processed));
         }
-        let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
         for (worker, summary, output) in outputs.iter() {
-            let own = if let Some(own) = summary.report() { own } else { output.report };
-            report = report.merge(own);
-            busiest = busiest.max(own.committed);
-            report.window.work = report.window.work.max(own.processed);
-            self.plan.senders.extend(summary.has_mail.then_some(worker));
+            // Most of a summary's report is known to be empty, so merging it by itself takes few instructions.
+            match summary.report() {
+                Some(own) => add(&mut brief, own),
+                None => add(&mut report, output.report),
+            }
+            self.plan.senders.extend(summary.has_mail.then_some((worker, summary.receivers)));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
                 if output.has_remote_anti_messages {
                     self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
                 }
                 self.imported = self.imported.min(output.first_imported);
-            } else if summary.first_mailed < Time::MAX {
-                report.window.note_crossing(self.plan.horizon, Key::at(summary.first_mailed));
+            } else if summary.has_mail {
+                let first = summary.first_mailed().map_or_else(|| output.first_mailed, Key::at);
+                report.window.note_crossing(self.plan.horizon, first);
             }
         }
-        self.pace.busiest = self.pace.busiest.saturating_add(busiest);
+        let mut report = report.merge(brief);
+        self.pace.busiest = self.pace.busiest.saturating_add(std::mem::take(&mut report.pace.busiest));
         report
     }
 
@@ -355,7 +332,7 @@ impl Coordinator {
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
-        let (time, is_typical) = (pace.elapsed - before, self.plan.decision == Some(Decision::Continue));
+        let (time, is_typical) = (pace.elapsed - before, self.plan.mode.is_routine());
         let is_serial = self.solo_work.is_some() || self.sharing.gains_little();
         if !self.is_always_solo() {
             self.sharing
@@ -380,19 +357,17 @@ impl Coordinator {
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
         (self.pace.busiest, self.work) = (0, 0);
-        self.plan.is_certain = self.is_conservative && least_delay == Time::ZERO;
+        self.ahead.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
         self.span = self.span_in_step(run.gvt().time());
-        let foremost = self.fronts.as_ref().map_or(Time::ZERO, Fronts::foremost);
-        let safe_span = self.stride.span().max(foremost.saturating_sub(run.gvt().time()));
-        let span = safe_span.max(self.long_windows.proven_span(run.gvt()));
+        let span = self.stride.span().max(self.long_windows.proven_span(run.gvt()));
         let decision = self.termination.decide(run, span);
-        self.plan.is_storm = self.window.is_storm(run);
+        self.ahead.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             let is_needless = self.long_windows.are_thriving() && !self.window.is_open();
             let run =
                 &Report { pace: Pace { busiest: self.as_if_shared(run.pace.busiest), ..run.pace }, ..*run };
-            self.window.adapt(run, safe_span, decision == Decision::Continue && !is_needless);
+            self.window.adapt(run, self.stride.span(), decision == Decision::Continue && !is_needless);
         }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
@@ -425,15 +400,15 @@ impl Coordinator {
         if self.exchange.is_none() {
             plan.horizon = plan.horizon.max(self.long_windows.proven);
         }
-        let limit = match plan.is_certain {
+        let limit = match self.ahead.is_certain {
             // The stride is short, and a sparse run that kept to it would need an exchange for each event.
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),
             // A replay is proven only of what really happens. A wrong guess could send another host something earlier.
             false if self.exchange.is_some() && self.long_windows.proven > gvt => Key::ZERO,
             false => self.window.limit(gvt, self.safe).min(plan.barrier),
         };
-        plan.limit =
-            if plan.is_certain { limit.min(horizon(host_gvt, self.balancer.lookahead)) } else { limit };
+        self.ahead.limit =
+            if self.ahead.is_certain { limit.min(horizon(host_gvt, self.balancer.lookahead)) } else { limit };
         // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds
         // are much quicker than those between hosts, and whatever it sends only after its report waits for the next.
         self.goal = if self.window.is_unbounded() { self.safe } else { self.safe.max(limit) };
@@ -450,7 +425,7 @@ impl Coordinator {
     }
 
     fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {
-        if !matches!(self.plan.decision, None | Some(Decision::Continue | Decision::Prepare(_))) {
+        if !matches!(self.plan.mode, Mode::Plain(_) | Mode::Prepare(..) | Mode::LongWindow(_)) {
             return Some(Demand::Everyone);
         }
         let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
@@ -463,7 +438,7 @@ impl Coordinator {
 
     /// Who is wanted in a round that only reads frames and mail, or runs ahead.
     pub fn demand_while_waiting(&self) -> Demand {
-        let is_much = self.plan.limit > self.plan.horizon || self.recent_bytes / RECENT >= WORTH_SHARING;
+        let is_much = self.plan.runs_ahead() || self.recent_bytes / RECENT >= WORTH_SHARING;
         if is_much { Demand::Many } else { Demand::Solo }
     }
 
