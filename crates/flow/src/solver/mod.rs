@@ -70,6 +70,11 @@ impl Resource {
     fn is_tight(&self) -> bool {
         self.wanted > self.capacity * (1.0 + TOLERANCE)
     }
+
+    /// The rate at which its open flows would fill it.
+    fn share(&self) -> f64 {
+        self.room.max(0.0) / self.open_load
+    }
 }
 
 pub struct Ended<T> {
@@ -270,12 +275,14 @@ impl<T: Copy> Solver<T> {
         self.due = Time::MAX;
         let (mut open, mut seen) = (std::mem::take(&mut self.open), std::mem::take(&mut self.changed));
         self.gather(&mut open, &mut seen);
-        open.sort_by_key(|&id| Reverse(self.flows[id].demand.class));
+        let key = |flow: &Flow<T>| (Reverse(flow.demand.class), flow.demand.most.to_bits());
+        open.sort_by_cached_key(|&id| key(&self.flows[id]));
         let mut rest = &open[..];
         while let Some(&first) = rest.first() {
             let class = self.flows[first].demand.class;
-            let (own, lower) = rest.split_at(rest.partition_point(|&id| self.flows[id].demand.class == class));
-            self.fill(own, now);
+            let (own, lower) =
+                rest.split_at(rest.partition_point(|&id| self.flows[id].demand.class == class));
+            self.fill(own, &seen, class, now);
             rest = lower;
         }
         seen.drain(..).for_each(|number| self.resources[number as usize].is_seen = false);
@@ -289,7 +296,7 @@ impl<T: Copy> Solver<T> {
         while let Some(&number) = seen.get(visited) {
             visited += 1;
             let (resource, first) = (&mut self.resources[number as usize], open.len());
-            (resource.room, resource.open_load) = (resource.capacity, 0.0);
+            resource.room = resource.capacity;
             if resource.users.len() > resource.live as usize {
                 drop_ended(&mut resource.users, &self.flows);
             }
@@ -305,39 +312,59 @@ impl<T: Copy> Solver<T> {
         }
     }
 
-    /// Raises the rates of a class's `open` flows together, each until it has its most or has filled a resource. A flow's limit
-    /// only rises as slower ones are settled, so it is worked out again only when it is the lowest.
-    fn fill(&mut self, open: &[usize], now: Time) {
-        for &(number, load) in open.iter().flat_map(|&id| self.flows[id].loads.iter()) {
-            self.resources[number as usize].open_load += f64::from(load);
+    /// Raises the rates of a class's `open` flows together, each until it has its most or has filled a resource. They
+    /// are in the order of their mosts.
+    fn fill(&mut self, open: &[usize], seen: &[u32], class: u8, now: Time) {
+        let mut shares = Vec::with_capacity(seen.len());
+        for &number in seen {
+            let resource = &mut self.resources[number as usize];
+            let own = resource.users.iter().filter(|user| self.flows[user.flow].demand.class == class);
+            resource.open_load = own.map(|user| f64::from(user.load)).sum();
+            if resource.is_tight() && resource.open_load > 0.0 {
+                shares.push(Reverse((resource.share().to_bits(), number)));
+            }
         }
-        // The bits of positive numbers are in their order.
-        let mut limits = BinaryHeap::from_iter(open.iter().map(|&id| Reverse((self.limit(id).to_bits(), id))));
-        while let Some(Reverse((bits, id))) = limits.pop() {
-            let rate = self.limit(id);
-            if rate > f64::from_bits(bits) * (1.0 + TOLERANCE) {
-                limits.push(Reverse((rate.to_bits(), id)));
+        let (mut shares, mut capped) = (BinaryHeap::from(shares), open.iter().copied().peekable());
+        let mut unfixed = open.len();
+        while let Some(Reverse((bits, number))) = shares.pop().filter(|_| unfixed > 0) {
+            let level = f64::from_bits(bits);
+            while let Some(id) = capped.next_if(|&id| self.flows[id].demand.most <= level) {
+                unfixed -= usize::from(self.fix(id, level, now));
+            }
+            let resource = &self.resources[number as usize];
+            let is_open = |user: &User| {
+                let flow = &self.flows[user.flow];
+                flow.is_open && flow.demand.class == class
+            };
+            if !resource.users.iter().any(is_open) {
                 continue;
             }
-            let flow = &mut self.flows[id];
-            flow.is_open = false;
-            for &(number, load) in flow.loads.iter() {
-                let resource = &mut self.resources[number as usize];
-                resource.room -= f64::from(load) * rate;
-                resource.open_load -= f64::from(load);
+            if resource.open_load > 0.0 && resource.share() > level * (1.0 + TOLERANCE) {
+                shares.push(Reverse((resource.share().to_bits(), number)));
+                continue;
             }
-            self.set_rate(id, rate, now);
+            for nth in 0..resource.users.len() {
+                let id = self.resources[number as usize].users[nth].flow;
+                unfixed -= usize::from(self.flows[id].demand.class == class && self.fix(id, level, now));
+            }
         }
+        capped.for_each(|id| _ = self.fix(id, f64::INFINITY, now));
     }
 
-    /// The rate at which an open flow would fill a resource, if all others that are open had it too.
-    fn limit(&self, id: usize) -> f64 {
-        let flow = &self.flows[id];
-        flow.loads.iter().fold(flow.demand.most, |limit, &(number, load)| {
-            let Resource { is_seen, room, open_load, .. } = self.resources[number as usize];
-            let open_load = open_load.max(load.into());
-            if is_seen && room < limit * open_load { if room > 0.0 { room / open_load } else { 0.0 } } else { limit }
-        })
+    /// Gives a flow this rate, or its most, if it is open. It returns whether it was.
+    fn fix(&mut self, id: usize, rate: f64, now: Time) -> bool {
+        let flow = &mut self.flows[id];
+        if !std::mem::replace(&mut flow.is_open, false) {
+            return false;
+        }
+        let rate = rate.min(flow.demand.most);
+        for &(number, load) in flow.loads.iter() {
+            let resource = &mut self.resources[number as usize];
+            resource.room -= f64::from(load) * rate;
+            resource.open_load -= f64::from(load);
+        }
+        self.set_rate(id, rate, now);
+        true
     }
 
     /// A flow has its first rate from its start.
