@@ -148,6 +148,7 @@ Some things that the entries take for granted:
 - [One test of overload](one-test-of-overload.md), which replaces the detectors of the last three entries; and a default window that leaves out no fault.
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
 - [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
+- [Estimates by flows](flow-tier.md): a flow for each phase of a collective, and one rank for each team.
 - [The report](report.md): a million links on one page that opens offline.
 - [Documents that can't go stale](documents.md): the tests type the guides' commands, and compare what they print.
 

@@ -15,6 +15,7 @@ const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 const GUIDES: &[&str] = &[
     "README.md",
     "docs/cluster-guide.md",
+    "docs/estimates.md",
     "docs/ethernet.md",
     "docs/explain.md",
     "docs/failures.md",
