@@ -118,7 +118,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
         ("teams with stragglers", &[DENSE]),
         (
             "the same, rank by rank",
-            &[&DENSE.replace("}]", ", name = 'a' }, { kind = 'alltoall', size = '64KiB', after = 'a' }]")],
+            &[&DENSE.replace("}]", ", name = 'a' }, { kind = 'alltoall', size = '512KiB', after = 'a' }]")],
         ),
         ("two jobs on the same connections", &[NO_SERVERS, FULL_TREE, &two("start = '100us'")]),
         ("an inference service", &[INFERENCE]),
