@@ -65,6 +65,7 @@ impl Groups {
 
     pub fn partners(&self, program: &impl Program, members: &Members) -> Vec<Partners> {
         let (mut pairs, mut meshes) = (HashSet::default(), HashSet::default());
+        let mut seated = HashSet::default();
         for (rank, task) in program.communications() {
             match task {
                 Task::Send { to, .. } | Task::Transfer { to, .. } => _ = pairs.insert((rank, to)),
@@ -74,7 +75,10 @@ impl Groups {
                     if collective.algorithm == Algorithm::MultiRing
                         && let Some(seats) = self.seats(&collective, group, place)
                     {
-                        pairs.extend(seats.flatten().map(|seat| pair(seat.successor)));
+                        // Seats are costly, and are the same in each of a group's collectives.
+                        if seated.insert((rank, group, collective.ranks, place, seats.len())) {
+                            pairs.extend(seats.flatten().map(|seat| pair(seat.successor)));
+                        }
                     } else if matches!(collective.algorithm, Algorithm::Ring | Algorithm::MultiRing) {
                         pairs.insert(pair((place + 1) % collective.ranks));
                     } else {
