@@ -292,3 +292,23 @@ def test_an_unmet_expectation_is_raised_by_a_run_and_listed_by_a_sweep(design):
         warpsim.run(strict, out="gate", workers=1, overwrite=True)
     assert not caught.value.run.result["network"]["expectations"][0]["met"]
     assert list(warpsim.sweep(strict, {"expect.0.at_most": [1, 1000]}, workers=2)["unmet"]) == ["routers", ""]
+
+
+def test_a_search_screens_refines_and_says_what_it_would_cost(design):
+    racks = warpsim.Scenario.load(ROOT / "examples/racks.toml").set({"traffic.experts.sequence": 64})
+    vary = {"topology.parents.1": [-1, 9, 18, 36]}
+    search = {"fidelity": "flow", "skip_invalid": True, "where": "price < 2e6", "refine": 1, "out": "search"}
+    forecast = warpsim.sweep(racks, vary, dry_run=True, **search)
+    assert list(forecast["topology.parents.1"]) == ["9", "18"] and not Path("search").exists()
+    assert len(forecast.attrs["skipped"]) == 2 and forecast.attrs["expected_refine_core_s"] > 0
+
+    table = warpsim.sweep(racks, vary, refine_set={"traffic.experts.sequence": 32}, workers=2, **search)
+    assert list(table["rank"]) == [2, 1] and table["pareto"].all()
+    [finalist] = table.attrs["finalists"]
+    assert finalist["packets"] == table["refined.network.traffic.0.iteration_time_ps"][1]
+
+    estimate = warpsim.run(racks.set({"topology.parents.1": 18}), fidelity="flow")
+    assert estimate.estimate["network"]["traffic"][0]["iteration_time_ps"] == finalist["screened"]
+    with pytest.raises(warpsim.Error, match="no result"):
+        _ = estimate.result
+    assert list(warpsim.diff(estimate, Path("search", finalist["folder"]))["keys"].index) == ["traffic.0.sequence"]

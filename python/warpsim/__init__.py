@@ -1,6 +1,6 @@
 """warpsim from Python: a thin layer over the program. docs/python.md is the guide."""
 
-from .commands import Run, check, explain, report, run, saturate, sweep, trace
+from .commands import Run, check, diff, explain, report, run, saturate, sweep, trace
 from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
 from .scenario import Scenario
 
@@ -12,6 +12,7 @@ __all__ = [
     "Scenario",
     "UnmetExpectation",
     "check",
+    "diff",
     "explain",
     "report",
     "run",

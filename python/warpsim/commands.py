@@ -29,7 +29,14 @@ class Run:
     def result(self) -> dict[str, Any]:
         """result.json, or partial.json if the run has stopped at `until`."""
         result, partial = self.folder / "result.json", self.folder / "partial.json"
+        if (self.folder / "estimate.json").exists() and not result.exists():
+            raise Error(f"{self.folder} has a flow estimate, and no result; read its `estimate`")
         return _read(partial if partial.exists() and not result.exists() else result)
+
+    @property
+    def estimate(self) -> dict[str, Any]:
+        """estimate.json, which a run with `fidelity="flow"` has in place of a result."""
+        return _read(self.folder / "estimate.json")
 
     @property
     def account(self) -> dict[str, Any]:
@@ -69,6 +76,7 @@ def run(
     scenario: Scenario,
     out: StrPath | None = None,
     *,
+    fidelity: str | None = None,
     workers: int | None = None,
     hosts: StrPath | int | None = None,
     launch: str | None = None,
@@ -86,7 +94,9 @@ def run(
 
     A what-if can `start_from` an earlier run that was told to `keep_checkpoints`, and has the result of a run from zero.
     `hosts` is a hosts file or a number of hosts on this machine, and `launch` the command that reaches one.
+    With `fidelity="flow"` the run is only estimated.
     """
+    flags = [*_options(fidelity=fidelity), *flags]
     if keep_checkpoints:
         flags = ["--keep-checkpoints", *flags]
     if overwrite:
@@ -131,6 +141,15 @@ def sweep(
     designs: Mapping[str, Mapping[str, Any]] | StrPath | None = None,
     # Off since it hides the single runs; turn it on with `seeds`. No gain was measured, and it has no journal entry.
     summary: bool = False,
+    fidelity: str | None = None,
+    # Off since it would hide a slip in one design. Turn it on for a search. See journal/search.md.
+    skip_invalid: bool = False,
+    where: str | Iterable[str] = (),
+    by: str | None = None,
+    refine: int | None = None,
+    refine_set: Mapping[str, Any] | None = None,
+    # Off since it runs nothing. Turn it on before a costly sweep. See journal/search.md.
+    dry_run: bool = False,
     out: StrPath | None = None,
     workers: int | None = None,
     hosts: StrPath | None = None,
@@ -143,7 +162,17 @@ def sweep(
     A key's values are a list, or text as for `--vary`, such as "0.1:0.9:0.1". `designs` are overrides by name, or
     a file of them. The frame's `attrs["folder"]` is the sweep's folder, which by default is its own, in NAME-sweeps.
     With a `hosts` file, the runs are dealt out to its machines, which `launch` reaches.
+
+    The arguments from `fidelity` to `dry_run` are the flags of a search. Its `attrs` then have the `findings`, the
+    `finalists` and what was `skipped`. A `dry_run` returns the runs that are still to do, with their `expected_core_s`.
     """
+    flags = [
+        *_options(fidelity=fidelity, by=by, refine=refine),
+        *(f"--where={condition}" for condition in ([where] if isinstance(where, str) else where)),
+        *(f"--refine-set={key}={to_toml(value)}" for key, value in (refine_set or {}).items()),
+        *(flag for flag, is_on in (("--skip-invalid", skip_invalid), ("--dry-run", dry_run)) if is_on),
+        *flags,
+    ]
     scenario = scenario.without(vary or {})  # The program refuses a key that is both set and varied.
     axes = [
         f"--vary={key}={values if isinstance(values, str) else ','.join(map(to_toml, values))}"
@@ -163,6 +192,8 @@ def sweep(
             scenario, out=out, workers=workers, hosts=hosts, launch=launch, seeds=seeds, designs=designs
         )
         table = execute("sweep", [*arguments, *axes, *flags], progress)
+    if table["type"] == "dry_run":
+        return _forecast(table)
     # The summary is written last, so it is this sweep's if the runs that are read after it are.
     frame = pandas.read_csv(table["summary"]) if summary else None
     runs, folders = pandas.read_parquet(table["parquet"]), [row["folder"] for row in table["rows"]]
@@ -174,6 +205,18 @@ def sweep(
         # A CSV file has no types, so a design named "1.10" or "NA" would be read as a number or a gap.
         frame[keys] = runs[keys].drop_duplicates(ignore_index=True)
     frame.attrs.update(folder=str(Path(table["parquet"]).resolve().parent), runs=" ".join(folders))
+    if "skipped" in table:
+        frame.attrs["skipped"] = table["skipped"]
+    if ranking := table.get("ranking"):
+        finalists = (ranking["refinement"] or {}).get("finalists", [])
+        frame.attrs.update(figure=ranking["figure"], findings=ranking["findings"], finalists=finalists)
+    return frame
+
+
+def _forecast(answer: Mapping[str, Any]) -> pandas.DataFrame:
+    rows = [run["values"] | {key: run[key] for key in ("price", "expected_core_s")} for run in answer["to_run"]]
+    frame = pandas.DataFrame(rows, columns=None if rows else ["price", "expected_core_s"])
+    frame.attrs.update({key: answer[key] for key in ("expected_core_s", "expected_refine_core_s", "skipped")})
     return frame
 
 
@@ -213,6 +256,14 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
     return Path(execute("report", ["--", *map(str, folders)])["page"])
 
 
+def diff(old: StrPath, new: StrPath) -> dict[str, Any]:
+    """The `keys` and the `figures` in which two runs or estimates differ, as frames, and any `notes`."""
+    answer = execute("diff", ["--json", "--", str(Path(old)), str(Path(new))])
+    keys = pandas.DataFrame(answer["keys"], columns=["name", "old", "new"]).set_index("name")
+    figures = pandas.DataFrame(answer["figures"], columns=["name", "old", "new", "change"]).set_index("name")
+    return {"keys": keys, "figures": figures, "notes": answer["notes"]}
+
+
 def trace(run: StrPath, out: StrPath = "trace.json", *, ranks: Iterable[int] = ()) -> Path:
     """Writes what the ranks of a run's jobs did as a file for Perfetto, and returns its path."""
     execute("trace", [f"--out={Path(out).absolute()}", *(f"--ranks={rank}" for rank in ranks), "--", str(Path(run))])
@@ -249,7 +300,8 @@ def _own_folder(scenario: Scenario, kind: str, question: Sequence[object]) -> Pa
 
 def _deciding(flags: Sequence[str]) -> list[str]:
     """The flags that decide the answer, with their values. The others only say how it is computed."""
-    return _with_values(flags, ("--until", "--set", "--vary", "--seeds", "--designs"))
+    found = _with_values(flags, ("--until", "--set", "--vary", "--seeds", "--designs", "--fidelity", "--where"))
+    return found + [flag for flag in flags if flag == "--skip-invalid"]
 
 
 def _keeping(flags: Sequence[str]) -> list[str]:

@@ -1,5 +1,6 @@
 //! How large a run is and how much of it is done, by what its model expects of it.
 
+use indicatif::HumanCount;
 use warpsim_engine::count_lps;
 use warpsim_model::Time;
 use warpsim_runtime::Simulation;
@@ -7,6 +8,38 @@ use warpsim_runtime::Simulation;
 /// One process runs about so many events in the time that a host takes to start and to end.
 const MOST_EVENTS: u64 = 200_000;
 const MOST_LPS: u32 = 10_000;
+
+/// What an event costs one core of a recent server, in a model of a thousand LPs. The second part is for misses of the
+/// cache, and grows with the fourth root of their number.
+const SECONDS_AN_EVENT: [f64; 2] = [62e-9, 16e-9];
+/// What it costs besides if it is alone in its round, and the events in a round with which that is halved.
+const SECONDS_ALONE: f64 = 350e-9;
+const FEW_EVENTS: f64 = 40.0;
+/// Events that are far apart cost as much in a model that has no lookahead to go by.
+const ROUND_OF_ONE_PIECE: Time = Time::from_ns(1000);
+/// A congested network costs about this many times as much. So does one with very many connections open at once.
+pub const SLOW_RUN: f64 = 4.0;
+
+/// What one worker takes for so many events. Several also wait for each other.
+pub fn core_seconds(events: u64, simulation: &dyn Simulation) -> f64 {
+    let ([running, missing], lps, scaling) =
+        (SECONDS_AN_EVENT, count_lps(&simulation.layout()), simulation.scaling());
+    let together = match (scaling.lookahead, simulation.busy_until()) {
+        (Some(_), _) => scaling.events_in_a_round,
+        (None, end) => {
+            events as f64 * ROUND_OF_ONE_PIECE.0 as f64
+                / end.unwrap_or_default().max(ROUND_OF_ONE_PIECE).0 as f64
+        }
+    };
+    let alone = SECONDS_ALONE / (1.0 + together / FEW_EVENTS);
+    events as f64 * (running + missing * (f64::from(lps) / 1000.0).sqrt().sqrt() + alone)
+}
+
+/// To two significant digits.
+pub fn roughly(number: f64) -> String {
+    let rounded: f64 = format!("{number:.1e}").parse().unwrap_or(number);
+    if rounded < 100.0 { rounded.to_string() } else { HumanCount(rounded as u64).to_string() }
+}
 
 /// Whether the run is too small to gain from more processes or threads.
 pub fn is_tiny(simulation: &dyn Simulation) -> bool {

@@ -11,6 +11,7 @@ pub mod directory;
 pub mod display;
 pub mod estimate;
 pub mod failure;
+pub mod figures;
 pub mod forecast;
 pub mod host;
 pub mod kept_checkpoints;

@@ -34,6 +34,15 @@ fn in_unit_of_bound(verdict: &Value) -> Option<String> {
     roundings.find(is_faithful).map(|shown| format!("{shown}{name}"))
 }
 
+/// One step along a figure's path: a table's key, or a list's entry by its position or else its `name`.
+pub fn part_of<'a>(value: &'a Value, step: &str) -> Option<&'a Value> {
+    match (value, step.parse::<usize>()) {
+        (Value::Array(list), Ok(position)) => list.get(position),
+        (Value::Array(list), Err(_)) => list.iter().find(|entry| entry["name"] == step),
+        _ => value.get(step),
+    }
+}
+
 /// What a figure counts, as its name tells.
 #[derive(Clone, Copy)]
 pub enum Unit {
@@ -44,7 +53,9 @@ pub enum Unit {
 
 impl Unit {
     pub fn of(figure: &str) -> Option<Self> {
-        figure.split(['.', '_']).find_map(|word| match word {
+        // An entry's name may be any word.
+        let after_entry = figure.split_once("traffic.").and_then(|(_, rest)| rest.split_once('.'));
+        after_entry.map_or(figure, |(_, rest)| rest).split(['.', '_']).find_map(|word| match word {
             "ps" => Some(Self::Picoseconds),
             "bps" => Some(Self::BitsASecond),
             "bytes" => Some(Self::Bytes),

@@ -43,6 +43,11 @@ pub trait FromScenario: Design {
         None
     }
 
+    /// A result that has all its figures, with any values, so that a mistyped `sweep --by` is found before any run.
+    fn blank_result(&self) -> Option<serde_json::Value> {
+        None
+    }
+
     /// What can be proved of the design without running it: keys for `warpsim check --json`, and lines for `warpsim check`.
     /// Nothing else asks for it, so it may take seconds.
     fn verdicts(&self) -> Summary {

@@ -21,7 +21,7 @@ use crate::link_layer::link::{LinkKind, Links};
 use crate::probe::design::Probe;
 use crate::reduction::Forest;
 use crate::report::Recording;
-use crate::report::cost::Costs;
+use crate::report::cost::PriceList;
 use crate::report::expectations::Expectation;
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
@@ -64,7 +64,7 @@ pub struct Network {
     pub(crate) recording: Recording,
     pub(crate) probes: Vec<Probe>,
     pub(crate) expectations: Vec<Expectation>,
-    pub(crate) costs: Option<Costs>,
+    pub(crate) costs: Option<PriceList>,
     /// No event takes less from one router or endpoint to another.
     pub(crate) least_delay: Time,
     /// The same, but for those from a router to an endpoint.

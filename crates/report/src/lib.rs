@@ -30,8 +30,8 @@ use serde::Serialize;
 
 use crate::packing::Dictionary;
 pub use crate::perfetto::Trace;
+pub use crate::run::{Record, Snapshot, TakeSnapshot};
 use crate::run::{Run, Source};
-pub use crate::run::{Snapshot, TakeSnapshot};
 use crate::sweep::Sweep;
 pub use crate::table::Table;
 pub use crate::unreadable::Unreadable;
@@ -48,6 +48,8 @@ pub struct Study {
     /// The runs of sweeps that are left out, because they are not over.
     pending: Vec<Source>,
     searches: Vec<Search>,
+    /// The `ranking.json` of a sweep that has the page to itself.
+    ranking: Option<serde_json::Value>,
     defaults: BTreeMap<String, String>,
 }
 
@@ -89,7 +91,8 @@ impl Study {
                 sources.push(Source::new(folder.clone(), name, Default::default()));
             }
         }
-        let (run_count, in_full) = (sources.len(), choose_in_full(&sources));
+        let (ranking, best) = if let [only] = &folders[..] { Sweep::ranking(only)? } else { None }.unzip();
+        let (run_count, in_full) = (sources.len(), choose_in_full(&sources, &best.unwrap_or_default()));
         let mut dictionary = Dictionary::default();
         let read = |(place, source)| match in_full.contains(&place) {
             true => {
@@ -100,7 +103,7 @@ impl Study {
         };
         let runs = sources.into_iter().enumerate().map(read).collect::<Result<_, _>>()?;
         let title = if titles.len() > 4 { format!("{run_count} runs") } else { titles.join(" · ") };
-        Ok(Self { title, runs, dictionary, pending, searches, defaults: network::defaults() })
+        Ok(Self { title, runs, dictionary, pending, searches, ranking, defaults: network::defaults() })
     }
 
     /// The page's HTML.
@@ -122,15 +125,18 @@ fn distinct(folders: &[PathBuf]) -> Result<Vec<PathBuf>, Unreadable> {
     Ok(folders.iter().filter(|folder| seen.insert(place(folder))).cloned().collect())
 }
 
-/// The places of the runs whose tables are drawn: the first seed of each point, evenly spread if there are too many, and then
-/// others while there is room.
-fn choose_in_full(sources: &[Source]) -> BTreeSet<usize> {
+/// The places of the runs whose tables are drawn: the finalists and the `best`, then the first seed of each point, evenly spread if
+/// there are too many, and then others while there is room. An estimate has none.
+fn choose_in_full(sources: &[Source], best: &[PathBuf]) -> BTreeSet<usize> {
+    let places =
+        Vec::from_iter((0..sources.len()).filter(|&place| !sources[place].is_estimate().unwrap_or(false)));
+    let is_wanted = |&&place: &&usize| sources[place].is_finalist || best.contains(&sources[place].folder);
+    let mut chosen = BTreeSet::from_iter(places.iter().filter(is_wanted).take(MOST_IN_FULL).copied());
     let is_first = |&place: &usize| place == 0 || !sources[place].is_of_same_point(&sources[place - 1]);
-    let firsts = Vec::from_iter((0..sources.len()).filter(is_first));
-    let count = firsts.len().min(MOST_IN_FULL);
-    let mut chosen =
-        BTreeSet::from_iter((0..count).map(|step| firsts[step * (firsts.len() - 1) / (count - 1).max(1)]));
-    for place in 0..sources.len() {
+    let firsts = Vec::from_iter(places.iter().copied().filter(is_first));
+    let count = firsts.len().min(MOST_IN_FULL - chosen.len());
+    chosen.extend((0..count).map(|step| firsts[step * (firsts.len() - 1) / (count - 1).max(1)]));
+    for place in places {
         chosen.extend((chosen.len() < MOST_IN_FULL).then_some(place));
     }
     chosen

@@ -35,6 +35,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/verdict.js"),
     include_str!("../web/network/merit.js"),
     include_str!("../web/network/comparison.js"),
+    include_str!("../web/network/answer.js"),
+    include_str!("../web/network/estimate.js"),
     include_str!("../web/network/view.js"),
     include_str!("../web/main.js"),
 ];

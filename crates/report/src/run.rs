@@ -14,6 +14,7 @@ use crate::{Unreadable, network, settings};
 
 const RESULT: &str = "result.json";
 const PARTIAL: &str = "partial.json";
+const ESTIMATE: &str = "estimate.json";
 const DIAGNOSTIC: &str = "diagnostic.json";
 
 /// A run that is not over, as it was at its last commit.
@@ -39,6 +40,8 @@ pub struct Source {
     pub is_sample: bool,
     /// Whether it is of a search, which chooses the length and the measuring window of each run.
     pub is_trial: bool,
+    /// Whether it is one of the designs that a sweep of estimates has run again as packets.
+    pub is_finalist: bool,
     /// Why its process failed, as its sweep recorded.
     pub crash: Option<String>,
 }
@@ -52,6 +55,7 @@ impl Source {
             values,
             is_sample: false,
             is_trial: false,
+            is_finalist: false,
         }
     }
 
@@ -63,7 +67,33 @@ impl Source {
     }
 
     pub fn is_over(&self) -> Result<bool, Unreadable> {
-        Ok(exists(&self.folder.join(RESULT))? || exists(&self.folder.join(DIAGNOSTIC))?)
+        Ok(exists(&self.folder.join(RESULT))?
+            || exists(&self.folder.join(DIAGNOSTIC))?
+            || self.is_estimate()?)
+    }
+
+    pub fn is_estimate(&self) -> Result<bool, Unreadable> {
+        Ok(exists(&self.folder.join(ESTIMATE))? && !exists(&self.folder.join(RESULT))?)
+    }
+}
+
+/// What a run was given and what it found.
+pub struct Record {
+    /// Each value under the key that `--set` would give it, and a checksum of each file.
+    pub settings: BTreeMap<String, String>,
+    /// Its result, its estimate, or what it had measured at `--until`.
+    pub result: Value,
+}
+
+impl Record {
+    /// Reads the folder of a run that has figures.
+    pub fn read(folder: &Path) -> Result<Self, Unreadable> {
+        if exists(&folder.join("sweep.json"))? {
+            return Err(Unreadable::new(folder, "it holds a sweep; give one of the folders in its table"));
+        }
+        let Run { settings, result, .. } =
+            Run::read(Source::new(folder.into(), String::new(), Map::new()), None, &|_| None)?;
+        Ok(Self { settings, result: result.ok_or_else(|| Unreadable::new(folder, "its run has no result"))? })
     }
 }
 
@@ -89,7 +119,7 @@ pub struct Run {
     /// Whether [the page's defaults](network::defaults) are those that it ran with.
     has_our_defaults: bool,
     settings: BTreeMap<String, String>,
-    /// `result.json`, or for a run that is not over its partial result, which has `until_ps`.
+    /// `result.json`, `estimate.json`, or for a run that is not over its partial result, which has `until_ps`.
     result: Option<Value>,
     summary: Option<String>,
     diagnostic: Option<Value>,
@@ -125,9 +155,18 @@ impl Run {
         // Where no commit can be drawn, `--until` may have left its figures, though without tables.
         let drawn = snapshot.as_ref().and_then(|snapshot| snapshot.files.as_ref().ok());
         let files = drawn.unwrap_or(folder);
-        let result: Option<Value> = read_json(&files.join(if is_over { RESULT } else { PARTIAL }))?;
+        let is_estimate = source.is_estimate()?;
+        let name = if is_estimate {
+            ESTIMATE
+        } else if is_over {
+            RESULT
+        } else {
+            PARTIAL
+        };
+        let result: Option<Value> = read_json(&files.join(name))?;
         let tables = files.join("tables");
-        let is_network = result.is_some() && (is_over || drawn.is_some()) && job.model == network::MODEL;
+        let is_network =
+            result.is_some() && (is_over || drawn.is_some()) && job.model == network::MODEL && !is_estimate;
         let charts = |result| network::Charts::read(&tables, &scenario, result, in_full);
         let is_in_full = in_full.is_some();
         Ok(Self {

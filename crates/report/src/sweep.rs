@@ -16,6 +16,8 @@ pub struct Sweep {
     /// How many each point has, with `--seeds`.
     seeds: Option<u32>,
     runs: Vec<Point>,
+    #[serde(default)]
+    finalists: Vec<Point>,
 }
 
 #[derive(Deserialize)]
@@ -33,7 +35,7 @@ impl Sweep {
             |run: &Point| run.folder.components().all(|step| matches!(step, Component::Normal(_)));
         match read_json::<Self>(&file)? {
             // A colleague's sweep could otherwise have the reader's private runs drawn in its page.
-            Some(sweep) if !sweep.runs.iter().all(is_inside) => {
+            Some(sweep) if !sweep.runs.iter().chain(&sweep.finalists).all(is_inside) => {
                 Err(Unreadable::new(&file, "it lists a run outside its folder"))
             }
             sweep => Ok(sweep),
@@ -49,6 +51,18 @@ impl Sweep {
         read_json(&folder.join("saturation.json"))
     }
 
+    /// Which designs are the best, if it has ranked them. The page works that list out again for any figure, so only the
+    /// folders of the first few are returned beside the rest.
+    pub fn ranking(folder: &Path) -> Result<Option<(Value, Vec<PathBuf>)>, Unreadable> {
+        const BEST: usize = 10;
+        let split = |mut ranking: Map<String, Value>| {
+            let designs = ranking.remove("designs").unwrap_or_default();
+            let best = (0..BEST).filter_map(|place| Some(folder.join(designs[place]["folder"].as_str()?)));
+            (ranking.into(), best.collect())
+        };
+        Ok(read_json(&folder.join("ranking.json"))?.map(split))
+    }
+
     pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {
         let is_trial = self.is_search();
         let source = |Point { folder, values }| Source {
@@ -56,6 +70,10 @@ impl Sweep {
             is_trial,
             ..Source::new(home.join(folder), name.to_owned(), values)
         };
-        self.runs.into_iter().map(source).collect()
+        let finalist = |point| {
+            let name = if name.is_empty() { "packets".into() } else { format!("{name}, packets") };
+            Source { is_finalist: true, name, ..source(point) }
+        };
+        self.finalists.into_iter().map(finalist).chain(self.runs.into_iter().map(source)).collect()
     }
 }

@@ -9,6 +9,8 @@ const DASHES = ["solid", "dash", "dot"];
 const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "triangle-down"];
 /** So many lines differ clearly by their colours alone, and their legend fits above the chart. */
 const FEW_LINES = 8;
+/** Nobody could find a line among more in a legend. Each has its name under the pointer. */
+const MOST_IN_A_LEGEND = 60;
 const FAINT = "#5f6b7a";
 const ALARM = "#b3261e";
 /** For an axis of so many decades or more, the ticks in each that leave room for their labels. */
@@ -41,6 +43,7 @@ const chartBox = () => element("div.chart");
 /** A short legend goes above its chart. A long one goes below, and makes the chart taller. */
 function legendLayout(traces, width, height) {
   const names = traces.filter((trace) => trace.name && trace.showlegend !== false).map((trace) => trace.name);
+  if (names.length > MOST_IN_A_LEGEND) return { height, showlegend: false };
   const entryWidth = 55 + 6.5 * greatest(names.map((name) => name.length));
   const rows = Math.ceil(names.length / Math.max(1, Math.floor((width - 90) / entryWidth)));
   const legend = { orientation: "h", x: 0, traceorder: "normal" };

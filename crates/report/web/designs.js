@@ -1,16 +1,27 @@
 // What tells runs apart.
 
+/** A place in a list says nothing without the list's name. */
+const lastWord = (key) => key.match(/[^.]*(\.\d+)*$/)[0];
+
+/** Each key's last word, if that tells it from the others. */
+function shortKeys(keys) {
+  const words = keys.map(lastWord);
+  return words.map((word, place) => (word !== "kind" && words.indexOf(word) === words.lastIndexOf(word) ? word : keys[place]));
+}
+
 /** A few [key, value] settings in a few words: "ugal, load 0.6". */
 function describeSettings(settings) {
-  // A place in a list says nothing without the list's name.
-  const lastWord = (key) => key.match(/[^.]*(\.\d+)*$/)[0];
-  const words = settings.map(([key]) => lastWord(key));
-  const phrase = ([key, value], place) => {
-    if (words[place] === "kind" || key === "design") return value;
-    const isClear = words.indexOf(words[place]) === words.lastIndexOf(words[place]);
-    return `${isClear ? words[place] : key} ${value}`;
-  };
+  const names = shortKeys(settings.map(([key]) => key));
+  const phrase = ([key, value], place) => (lastWord(key) === "kind" || key === "design" ? value : `${names[place]} ${value}`);
   return settings.map(phrase).join(", ");
+}
+
+/** A key or a figure that gives a traffic entry by its name, with that entry's position in the run instead. */
+function positioned(key, run) {
+  return key.replace(/^traffic\.([^.]+)/, (whole, name) => {
+    const found = Object.entries(run.settings).find(([other, value]) => /^traffic\.\d+\.name$/.test(other) && value === name);
+    return found && !/^\d+$/.test(name) ? found[0].replace(/\.name$/, "") : whole;
+  });
 }
 
 /** Of the settings within the table `key`, a few that tell its values apart. Its `kind` is tried first. */
@@ -74,7 +85,7 @@ function designsOf(runs, free) {
     // What differs among the trials of one search is its own doing.
     const settings = keys.filter((key) => key in run.settings && !run.is_trial).map((key) => [key, run.settings[key]]);
     const identity = JSON.stringify(run.is_trial ? run.name : settings);
-    const varied = run.varied.filter(([key]) => !free.includes(key));
+    const varied = run.varied.filter(([key]) => !free.includes(positioned(key, run)));
     const isNamed = keys.length > 3 || (varied.length > 0 && !run.name);
     const label = run.is_trial ? run.name || "as given" : isNamed ? labelOf(run.name, varied) : describeSettings(settings) || "as given";
     if (!designs.has(identity)) designs.set(identity, { label, runs: [] });

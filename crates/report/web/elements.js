@@ -72,12 +72,14 @@ function choice(options, pick) {
 }
 
 /** A list of names. On Back a browser would restore its choice, but tell nobody, unless `autocomplete` is off. */
-const select = (names) =>
-  Object.assign(element("select", names.map((name) => element("option", name))), { autocomplete: "off" });
+function select(names, show = (name) => name) {
+  const options = names.map((name) => Object.assign(element("option", show(name)), { value: name }));
+  return Object.assign(element("select", options), { autocomplete: "off" });
+}
 
 /** A list to pick one of many `names` from. `pick` is called on every change. */
-function menu(label, names, first, pick) {
-  const list = Object.assign(select(names), { value: first });
+function menu(label, names, first, pick, show) {
+  const list = Object.assign(select(names, show), { value: first });
   list.addEventListener("change", () => pick(list.value));
   return element("label.menu", label, list);
 }

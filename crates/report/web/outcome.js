@@ -13,6 +13,8 @@ const warningsOf = (run) => assessmentOf(run).warnings ?? [];
 
 const isPartial = (run) => run.result?.until_ps !== undefined;
 
+const isEstimate = (run) => run.result?.fidelity === "flow";
+
 /** A `word` and a `reason` for a run whose figures can't be compared with others'; or else null. */
 function failureOf(run) {
   if (run.diagnostic)

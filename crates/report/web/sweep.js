@@ -36,6 +36,12 @@ const DOUBTS = [
     words: "not steady",
     note: "At an hourglass, a run was not in a steady state, and may be saturated. ",
   },
+  {
+    holds: isEstimate,
+    symbol: (usual) => `${usual}-open`,
+    words: "estimate",
+    note: "A hollow point is a flow estimate. ",
+  },
 ];
 
 const doubtOf = (samples) => samples.some(succeeded) && DOUBTS.find((doubt) => samples.some(doubt.holds));
@@ -103,11 +109,22 @@ function numbersIn(value, name) {
   return Object.entries(value ?? {}).flatMap(([key, part]) => numbersIn(part, name ? `${name}.${key}` : key));
 }
 
+/** A column's name in plain words: "iteration time". The traffic entry is named if a `run` has several. */
+function figureName(name, run) {
+  const [, entry, rest] = name.match(/^(?:network\.)?(?:traffic\.(\d+)\.)?(.*)$/s);
+  const words = rest.replace(/_(ps|bps|bytes)\b/g, "").replace(/[._]/g, " ").replace("p999", "p99.9");
+  const traffic = run.result.network?.traffic ?? [];
+  const isClear = entry === undefined || (traffic.length === 1 && !(rest.split(".")[0] in run.result.network));
+  return isClear ? words : `${words} of ${traffic[entry]?.name ?? `traffic ${entry}`}`;
+}
+
+const figureMenu = (names, first, run, pick) => menu("result", names, first, pick, (name) => figureName(name, run));
+
 /** The `names` of all numbers in the runs that completed, the first of the `merits` among those, and a `measure` for each. */
 function figuresOf(runs, merits) {
   const results = new Map(runs.filter(succeeded).map((run) => [run, new Map(numbersIn(run.result))]));
   const all = new Set([...results.values()].flatMap((numbers) => [...numbers.keys()]));
-  const names = [...all].filter((name) => name !== "model_version" && !name.includes(".expectations."));
+  const names = [...all].filter((name) => !["model_version", "version"].includes(name) && !name.includes(".expectations."));
   const merit = merits.find((name) => all.has(name)) ?? "events.real";
   return { names, merit, measure: (name) => (run) => results.get(run)?.get(name) };
 }
@@ -144,8 +161,8 @@ function drawSweep(box, runs, key, name, measure, scale) {
     return meansLine(label, lineStyle(number, groups.length), points, scaled, format, { mode });
   });
   const xaxis = axis(plain(key), { type: isNumeric ? "linear" : "category" });
-  const usual = axis(plain(name), { type: scale, ticksuffix });
-  const yaxis = isTime && scale === "log" ? logTimeAxis(plain(name), lines) : usual;
+  const title = plain(figureName(name, runs.find(succeeded)));
+  const yaxis = isTime && scale === "log" ? logTimeAxis(title, lines) : axis(title, { type: scale, ticksuffix });
   draw(box, lines, { height: 380, xaxis, yaxis });
 }
 
@@ -166,7 +183,7 @@ function sweepCard(runs, merits) {
     drawSweep(box, runs, key, name, measure(name), scale);
   };
   const controls = [
-    menu("result", names, picked.name, pick("name")),
+    figureMenu(names, merit, runs.find(succeeded), pick("name")),
     menu("against", keys, picked.key, pick("key")),
     choice(SCALES, pick("scale")),
   ];

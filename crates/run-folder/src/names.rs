@@ -36,10 +36,13 @@ pub const EXPLANATIONS: &[&str] = &["explanation.json", "explanation.trace.json"
 
 /// A sweep's table, in each of its forms.
 pub const RESULT_TABLES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
+/// Which of a sweep's designs are the best.
+pub const RANKING: &str = "ranking.json";
 /// What a sweep or a search for saturation writes over.
-pub const SWEEP_TABLES: &[&str] = &[RESULT_TABLES[0], RESULT_TABLES[1], RESULT_TABLES[2], "saturation.json"];
+pub const SWEEP_TABLES: &[&str] =
+    &[RESULT_TABLES[0], RESULT_TABLES[1], RESULT_TABLES[2], "saturation.json", RANKING];
 /// The folders of a sweep's runs.
-pub const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
+pub const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings", "estimates"];
 /// What a sweep adds to the folder of each of its runs.
 pub(crate) const SWEEP_NOTES: &[&str] = &[LOG, "failure.txt", "probe.json"];
 /// Gets such a run's standard error. It grows, so it is known by its first line and not by a receipt.

@@ -75,9 +75,11 @@ impl<'a> Beginnings<'a> {
             return Self::none(plan);
         };
         let classes = Vec::from_iter((0..plan.keys.len()).map(|axis| classify_values(plan, axis, models)));
-        let mut families = BTreeMap::<Vec<usize>, Vec<usize>>::new();
+        let mut families = BTreeMap::<Vec<Result<usize, &String>>, Vec<usize>>::new();
         for (index, point) in plan.points.iter().enumerate() {
-            let family = point.values.iter().zip(&classes).map(|(value, classes)| classes[&**value]);
+            // A value that was skipped on the first line is a class of its own.
+            let values = point.values.iter().zip(&classes);
+            let family = values.map(|(value, classes)| classes.get(&**value).copied().ok_or(value));
             families.entry(family.collect()).or_default().push(index);
         }
         let open = BTreeSet::from_iter(open);
@@ -106,9 +108,7 @@ impl<'a> Beginnings<'a> {
             if let Some(&beginning) = waiting.front() {
                 let (point, folder) = (&self.plan.points[beginning.trunk], &beginning.folder);
                 let taken = Vec::from_iter(running.iter().map(|(run, _)| run.resources));
-                if let Some(resources) =
-                    scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
-                {
+                if let Some(resources) = scheduler.fit(point, waiting.len(), &taken) {
                     waiting.pop_front();
                     match self.claim(beginning) {
                         // Another process that has finished its runs may be removing it.

@@ -10,7 +10,8 @@ use warpsim_model::Bytes;
 
 use super::axis::Axis;
 use super::remote::HostFlags;
-use crate::arguments::Run;
+use crate::arguments::{Fidelity, Run};
+use crate::choice::ChoiceFlags;
 use crate::failure::Failure;
 use crate::scenario::Source;
 use crate::{claim, directory, display};
@@ -71,12 +72,15 @@ pub struct Flags {
     #[arg(long)]
     pub requeue: bool,
 
-    #[command(flatten)]
-    pub(super) hosts: HostFlags,
-
-    /// Further flags for each `warpsim run`, such as --optimism none
+    /// Further flags for each `warpsim run` of packets, such as --optimism none
     #[arg(last = true, value_name = "RUN FLAGS")]
     run_flags: Vec<OsString>,
+
+    #[command(flatten)]
+    pub(super) choice: ChoiceFlags,
+
+    #[command(flatten)]
+    pub(super) hosts: HostFlags,
 }
 
 impl Flags {
@@ -97,6 +101,9 @@ impl Flags {
                 Err(Failure::BadInput(miette!(
                     "with --hosts, a sweep can't pass --from or --keep-checkpoints on, since checkpoints stay on their machines"
                 )))
+            }
+            Ok(run) if run.fidelity == Fidelity::Flow => {
+                Err(Failure::BadInput(miette!("give --fidelity to the sweep itself, before the --")))
             }
             Ok(run) if run.overwrite => Err(Failure::BadInput(miette!(
                 "a sweep can't pass --overwrite on: each of its scenarios has a folder of its own"

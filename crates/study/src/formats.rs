@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::child::TICK;
 use super::plan::Plan;
 use super::table::Table;
+use crate::directory::RANKING;
 use crate::failure::{Failure, While};
 use crate::tables::field;
 use crate::{directory, display};
@@ -47,8 +48,14 @@ impl Table {
     fn write(&self, plan: &Plan, doing: &str) -> Result<(), Failure> {
         let contents =
             [csv(self).while_(doing)?, parquet(self).while_(doing)?, csv(&self.summary(plan)).while_(doing)?];
-        if !warpsim_store::own::read(&plan.out.join(Self::FILES[0])).is_ok_and(|old| old == contents[0]) {
+        let ranking = self.ranking.as_ref().map(|ranking| directory::pretty(ranking).into_bytes());
+        let old = |name| warpsim_store::own::read(&plan.out.join(name)).ok();
+        if old(Self::FILES[0]).as_ref() != Some(&contents[0]) || old(RANKING) != ranking {
             warpsim_run_folder::Publication::withdraw_report(&plan.out);
+        }
+        match ranking {
+            Some(ranking) => directory::publish(&plan.out, RANKING, ranking)?,
+            None => warpsim_run_folder::withdraw_output(&plan.out, RANKING).while_(doing)?,
         }
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::publish(&plan.out, name, contents)?;

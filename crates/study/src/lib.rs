@@ -11,11 +11,14 @@ mod algorithms;
 mod axis;
 mod backlog;
 mod beginnings;
+mod candidates;
 #[cfg(feature = "network")]
 mod capacity;
 mod child;
+mod choice;
 #[cfg(feature = "network")]
 mod conditions;
+mod crew;
 mod designs;
 mod flags;
 mod formats;
@@ -44,20 +47,12 @@ mod validation;
 #[cfg(feature = "network")]
 mod waits;
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
-use std::ffi::OsString;
-use std::thread;
-
-use beginnings::Beginnings;
-use child::{ChildRun, Run, Setback, TICK, folder_flag};
+use choice::dry_run;
+use choice::finalists::{self, Finalists};
+use crew::{Crew, Halt};
 pub use flags::Flags;
 use miette::miette;
 use plan::Plan;
-use point::Point;
-use progress::Progress;
-use remote::{Dealer, Limits};
-use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
 use warpsim_command::{
@@ -65,216 +60,93 @@ use warpsim_command::{
     run_names, scenario, slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
-use warpsim_run_folder::{Lock, finish_publishing};
+use warpsim_run_folder::finish_publishing;
 
-use crate::failure::{Failure, While};
+use crate::failure::Failure;
 use crate::preemption::StopSignals;
 use crate::scenario::ModelKind;
 use crate::upgrade::MODELS_MAY_DIFFER;
 
-struct Sweep<'a> {
-    plan: &'a Plan,
-    beginnings: Beginnings<'a>,
-    scheduler: Scheduler,
-    /// With `--hosts`, it has all the runs.
-    dealer: Option<Dealer>,
-    run_flags: Vec<OsString>,
-    progress: Progress<'a>,
-    /// Places in the plan.
-    waiting: VecDeque<usize>,
-    /// Those that another process had when their turn came.
-    taken: Vec<usize>,
-    /// Each run under way, with the locked file that keeps other processes from starting it.
-    running: Vec<(Box<dyn Run>, Lock)>,
-    /// How many runs this process has given up, because of a signal.
-    abandoned: usize,
-    is_preempted: bool,
-}
-
 pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
-    let fleet = flags.hosts.fleet()?;
-    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?.claim()?);
+    let (fleet, choice) = (flags.hosts.fleet()?, &flags.choice);
+    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?);
+    let sample = choice.refine.map(|_| finalists::sample(&plan, choice, models)).transpose()?;
+    if choice.dry_run {
+        let cores = fleet.is_none().then(|| flags.workers.map_or_else(scheduler::cores, usize::from));
+        dry_run::show(&plan, &sample.unwrap_or_default(), flags, models, cores);
+        return Ok(());
+    }
+    let mut plan = plan.claim()?;
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
+    candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| display::print(line));
 
-    let all = Resources {
-        cores: flags.workers.map_or_else(scheduler::cores, usize::from),
-        memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
-    };
-    let is_open = |&index: &usize| !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final();
-    let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
-    // A large run that started last would leave most cores idle.
-    waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
-    let workers_per_run = flags.workers_per_run.map(usize::from);
-    let limits =
-        Limits { cores: flags.workers.map(usize::from), memory: flags.total_memory, workers_per_run };
-    let connect = |fleet| Dealer::connect(fleet, &plan.out, limits, true, &signals);
-    let dealer = fleet.filter(|_| !waiting.is_empty()).map(connect).transpose()?;
-    let cores = dealer.as_ref().map_or(all.cores, Dealer::cores);
-    let mut sweep = Sweep {
-        plan: &plan,
-        beginnings: if may_share {
-            Beginnings::find(&plan, &waiting, models)
-        } else {
-            Beginnings::none(&plan)
-        },
-        scheduler: Scheduler { all, workers_per_run, tasks: slurm::count_tasks().max(1) },
-        dealer,
-        run_flags,
-        progress: Progress::new(&plan, flags.json, plan.points.len() - waiting.len(), cores),
-        waiting: waiting.into(),
-        taken: Vec::new(),
-        running: Vec::new(),
-        abandoned: 0,
-        is_preempted: false,
-    };
-    sweep.beginnings.compute(&sweep.scheduler, &sweep.run_flags, &signals, &sweep.progress);
-    while !signals.is_urgent() && sweep.step(&signals)? {
-        thread::park_timeout(TICK);
+    let mut crew = Crew::new(flags, run_flags, fleet, &signals);
+    let mut left = crew.run(&plan, may_share.then_some(models));
+    if choice.refine.is_some() && matches!(left, Ok(0)) {
+        left = refine(&mut plan, &mut crew, flags, models);
     }
-    let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
-    let outcome = sweep.conclude(left);
+    let left = match left {
+        Ok(left) => left,
+        // The table then has the runs that have finished.
+        Err(Halt::NoHosts(failure)) => return Table::publish(&plan).and(Err(failure)),
+        Err(Halt::Other(failure)) => return Err(failure),
+    };
+    let outcome = conclude(&plan, left, flags.json);
+    drop(crew);
     if flags.requeue && left > 0 {
         signals.requeue_if_warned();
     }
     outcome
 }
 
-impl Sweep<'_> {
-    /// Returns whether any run goes on, or is still to start.
-    fn step(&mut self, signals: &StopSignals) -> Result<bool, Failure> {
-        if signals.strongest().is_some() {
-            self.preempt();
-        }
-        self.reap();
-        warpsim_run_folder::known_loss().while_("sweeping")?;
-        if let Some(Err(failure)) = self.dealer.as_ref().map(Dealer::require_hosts) {
-            // The table then has the runs that have finished.
-            return Table::publish(self.plan).and(Err(failure));
-        }
-        self.fill();
-        if self.running.is_empty() && self.waiting.is_empty() && self.abandoned == 0 && !self.is_preempted {
-            // A process that has died or been stopped meanwhile has left its runs to whoever is last.
-            let is_open = |&index: &usize| {
-                matches!(Status::of(&self.plan.path(&self.plan.points[index])), Status::Unfinished)
-            };
-            self.waiting = self.taken.drain(..).filter(is_open).collect();
-            self.fill();
-        }
-        self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| &**run)), self.waiting.len());
-        Ok(!self.running.is_empty() || !self.waiting.is_empty())
+/// Picks the finalists and runs them. It returns how many of their runs are left.
+fn refine(plan: &mut Plan, crew: &mut Crew, flags: &Flags, models: &[ModelKind]) -> Result<usize, Halt> {
+    // The estimates can be looked at while the finalists run.
+    let Some(ranking) = Table::publish(plan).map_err(Halt::Other)?.ranking else { return Ok(0) };
+    plan.finalists =
+        Some(Finalists::choose(plan, &ranking, &flags.choice, models).map_err(Halt::Other)?.into());
+    plan.publish().map_err(Halt::Other)?;
+    let finalists = plan.finalists.as_ref().expect("they were just chosen");
+    dry_run::announce(finalists, flags.json, crew.cores());
+    match if finalists.overrides.is_empty() { 0 } else { crew.run(&finalists.estimates, None)? } {
+        0 => crew.run(&finalists.packets, None),
+        left => Ok(left + finalists.packets.points.len()),
     }
+}
 
-    fn reap(&mut self) {
-        for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
-            let (index, plan) = (run.index(), self.plan);
-            match run.setback() {
-                Some(Setback::Failed(why)) => self.close(&plan.points[index], Some(why)),
-                None => self.close(&plan.points[index], None),
-                Some(_) if self.is_preempted => self.close(&plan.points[index], None),
-                Some(Setback::HostFailed) => self.waiting.push_front(index),
-            }
+/// `left` runs were this process's to do, and are not over.
+fn conclude(plan: &Plan, left: usize, json: bool) -> Result<(), Failure> {
+    plan.all_points().filter(|_| !plan.is_stored).for_each(|point| finish_publishing(&plan.path(point)));
+    let table = Table::publish(plan)?;
+    progress::conclude(plan, &table, json);
+    let statuses = table.statuses.iter().chain(&table.refined);
+    let count = |test: fn(&Status) -> bool| statuses.clone().filter(|status| test(status)).count();
+    let of = |some: usize| format!("{some} of the {} runs", count(|_| true));
+    if plan.is_stored {
+        display::warn(&format!("Another release of warpsim made this sweep. {MODELS_MAY_DIFFER}"));
+        if let open @ 1.. = count(|status| !status.is_final()) {
+            return Err(Failure::Other(miette!("that release did not finish {}", of(open))));
         }
     }
-
-    fn awaits_a_host(&self, index: usize) -> bool {
-        self.dealer.as_ref().is_some_and(|dealer| dealer.awaits_a_host(&self.plan.points[index]))
+    if let (0, unfinished @ 1..) = (left, count(|status| matches!(status, Status::Unfinished))) {
+        display::warn(&format!(
+            "Other processes still have {}. The last to finish writes the whole table.",
+            of(unfinished)
+        ));
     }
-
-    /// Starts runs for as long as there is room.
-    fn fill(&mut self) {
-        while let Some(place) = self.waiting.iter().position(|&index| !self.awaits_a_host(index)) {
-            let index = self.waiting[place];
-            let (point, waiting) = (&self.plan.points[index], self.waiting.len());
-            let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
-            let resources = match self.dealer {
-                Some(_) => booked.as_ref().map(Run::resources),
-                None => {
-                    let taken = Vec::from_iter(self.running.iter().map(|(run, _)| run.resources()));
-                    self.scheduler.fit(point.useful_workers, point.footprint, waiting, &taken)
-                }
-            };
-            let Some(resources) = resources else { break };
-            self.waiting.remove(place);
-            let folder = self.plan.path(point);
-            let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
-            let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
-            self.taken.extend(claim.is_none().then_some(index));
-            let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
-            self.progress.started(point, resources.cores, booked.as_ref().map(|run| run.host));
-            let from = self.beginnings.of_run(index).map(|parent| folder_flag("--from", parent));
-            let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from));
-            let started = match booked {
-                Some(run) => run.start(point, &folder, &flags).map(|()| Box::new(run) as Box<dyn Run>),
-                None => {
-                    ChildRun::start(index, point, &folder, resources, &flags).map(|run| Box::new(run) as _)
-                }
-            };
-            match started {
-                Ok(run) => self.running.push((run, claim)),
-                Err(failure) => self.close(point, Some(failure.to_string())),
-            }
-        }
-    }
-
-    /// Leaves a run for the next command, since its folder can't be written. The others may yet have room.
-    fn leave(&mut self, failure: &Failure) {
-        display::warn(&format!("A run is left undone: {failure}"));
-        self.abandoned += 1;
-    }
-
-    fn close(&mut self, point: &Point, failure: Option<String>) {
-        let folder = self.plan.path(point);
-        match failure {
-            _ if Status::of(&folder).is_final() => {}
-            Some(why) => status::record_failure(&folder, &why).unwrap_or_else(|failure| self.leave(&failure)),
-            None => self.abandoned += 1,
-        }
-        self.progress.ended(point);
-    }
-
-    /// Starts no more runs, and has the others stop at a checkpoint.
-    fn preempt(&mut self) {
-        if !std::mem::replace(&mut self.is_preempted, true) {
-            self.progress.stopping();
-            self.abandoned += self.waiting.drain(..).count();
-            self.running.iter_mut().for_each(|(run, _)| run.preempt());
-        }
-    }
-
-    /// `left` runs were this process's to do, and are not over.
-    fn conclude(self, left: usize) -> Result<(), Failure> {
-        self.beginnings.remove_used();
-        let runs = self.plan.points.iter().filter(|_| !self.plan.is_stored);
-        runs.for_each(|point| finish_publishing(&self.plan.path(point)));
-        let table = Table::publish(self.plan)?;
-        self.progress.conclude(&table);
-        let of = |count: usize| format!("{count} of the {} runs", table.rows.len());
-        if self.plan.is_stored {
-            display::warn(&format!("Another release of warpsim made this sweep. {MODELS_MAY_DIFFER}"));
-            if let open @ 1.. = table.statuses.iter().filter(|status| !status.is_final()).count() {
-                return Err(Failure::Other(miette!("that release did not finish {}", of(open))));
-            }
-        }
-        let unfinished = table.statuses.iter().filter(|status| matches!(status, Status::Unfinished)).count();
-        if left == 0 && unfinished > 0 {
-            display::warn(&format!(
-                "Other processes still have {}. The last to finish writes the whole table.",
-                of(unfinished)
-            ));
-        }
-        match (table.count("failed"), table.count("bug")) {
-            _ if left > 0 => {
-                Err(Failure::Other(miette!("stopped with {} to go; run again to resume", of(left))))
-            }
-            (0, 0) => match table.count_unmet() {
-                0 => Ok(()),
-                unmet => Err(Failure::Unmet(format!("In {}, an expectation is not met.", of(unmet)))),
-            },
-            (0, bugs) => {
-                Err(Failure::Bugs(format!("In {}, the design reached an impossible state.", of(bugs))))
-            }
-            (failed, _) => Err(Failure::Other(miette!("{} failed; run again to retry", of(failed)))),
-        }
+    let first = table.statuses.iter().find_map(Status::complete_result).filter(|_| table.ranking.is_none());
+    match (count(|it| matches!(it, Status::Failed(_))), count(|it| matches!(it, Status::Bug(_)))) {
+        _ if left > 0 => Err(Failure::Other(miette!("stopped with {} to go; run again to resume", of(left)))),
+        (0, 0) => match (count(Status::is_unmet), plan.merit.as_ref().zip(first)) {
+            (_, Some((merit, result))) => Err(merit.missing_from(result)),
+            (0, _) if table.refined.is_empty() && count(Status::is_unjudged) > 0 => Err(Failure::Unmet(
+                "An estimate meets no expectation. Add --refine to judge the best designs as packets.".into(),
+            )),
+            (0, _) => Ok(()),
+            (unmet, _) => Err(Failure::Unmet(format!("In {}, an expectation is not met.", of(unmet)))),
+        },
+        (0, bugs) => Err(Failure::Bugs(format!("In {}, the design reached an impossible state.", of(bugs)))),
+        (failed, _) => Err(Failure::Other(miette!("{} failed; run again to retry", of(failed)))),
     }
 }

@@ -6,10 +6,12 @@ use std::num::NonZero;
 use serde_json::Value;
 
 use super::plan::{Plan, SEED};
-use super::status::{DONE, Status, UNMET};
+use super::status::{DONE, OUT_OF_MEMORY, Status, UNMET};
 use super::summary::INTERVAL;
 use super::table::Table;
 use super::{algorithms, formats};
+use crate::arguments::Fidelity;
+use crate::choice::answer::MOST_LISTED;
 use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
 
@@ -38,8 +40,6 @@ const OF_JOBS: &[Column] = &[
 ];
 /// Only so many of the first entries are looked at.
 const MOST_ENTRIES: usize = 8;
-/// The code of the warning that a job needs more than `host.memory`.
-const OUT_OF_MEMORY: &str = "out_of_memory";
 const PRICE: Column = ("price", "network.inventory.price", 1.0, 0);
 const COUNTS: [Column; 4] = [
     ("lost messages", "network.messages.failed", 1.0, 0),
@@ -50,13 +50,18 @@ const COUNTS: [Column; 4] = [
 
 pub(super) fn render(table: &Table, plan: &Plan) -> String {
     let notes = warning_notes(table, plan);
-    let mut lines = align(&match plan.seeds {
-        Some(_) => by_point(&table.summary(plan), plan, !notes.is_empty()),
-        None => by_run(table, plan, !notes.is_empty()),
+    let is_ranking_enough = table.ranking.as_ref().is_some_and(|ranking| {
+        !ranking.designs.is_empty()
+            && (plan.fidelity == Fidelity::Flow || ranking.designs.len() > MOST_LISTED)
     });
+    let mut lines = match plan.seeds {
+        _ if is_ranking_enough => Vec::new(),
+        Some(_) => align(&by_point(&table.summary(plan), plan, !notes.is_empty())),
+        None => align(&by_run(table, plan, !notes.is_empty())),
+    };
     let notes = [comparison_notes(table, plan), notes].concat();
-    let failed = table.rows.len() - table.count(DONE);
-    if failed > 0 || !notes.is_empty() {
+    let failed = table.statuses.iter().filter(|status| status.complete_result().is_none()).count();
+    if !lines.is_empty() && (failed > 0 || !notes.is_empty()) {
         lines.push(String::new());
     }
     if failed > 0 {
@@ -65,7 +70,12 @@ pub(super) fn render(table: &Table, plan: &Plan) -> String {
             "{failed} of the {total} runs did not complete, and can't be compared with the others."
         ));
     }
-    [lines, notes].concat().join("\n") + "\n"
+    lines.extend(notes);
+    if let Some(ranking) = &table.ranking {
+        lines.extend((!lines.is_empty()).then(String::new));
+        lines.extend(ranking.lines());
+    }
+    lines.join("\n") + "\n"
 }
 
 fn by_run(table: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
@@ -122,7 +132,7 @@ fn texts(table: &Table, name: &str) -> Vec<String> {
     headed(name, table.column(name).map(formats::text))
 }
 
-fn headed(heading: &str, cells: impl Iterator<Item = String>) -> Vec<String> {
+pub(super) fn headed(heading: &str, cells: impl Iterator<Item = String>) -> Vec<String> {
     std::iter::once(heading.to_owned()).chain(cells).collect()
 }
 
@@ -140,7 +150,7 @@ fn numbers(table: &Table, column: &Column, is_shown: fn(&Value) -> bool) -> Opti
     values.iter().flatten().any(|&number| number != 0.0).then(|| headed(heading, cells))
 }
 
-fn align(columns: &[Vec<String>]) -> Vec<String> {
+pub(super) fn align(columns: &[Vec<String>]) -> Vec<String> {
     let mut lines = vec![String::new(); columns[0].len()];
     for column in columns {
         let width = column.iter().map(|cell| cell.chars().count()).max().unwrap_or(0);

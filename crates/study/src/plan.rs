@@ -14,16 +14,20 @@ use warpsim_store::{held, own};
 use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::{self, Designs};
 use super::flags::Flags;
-use super::inputs::Inputs;
-use super::point::{Point, RUNS};
+use super::point::{self, Point, RUNS};
 use super::stored_sweep::StoredSweep;
 use super::validation;
+use crate::arguments::Fidelity;
+use crate::candidates::{self, Skipped};
+use crate::choice::finalists::Finalists;
+use crate::choice::merit::Merit;
 use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
 use crate::failure::{Failure, While};
 use crate::run_names::short_hash;
 use crate::scenario::stored::Values;
-use crate::scenario::{self, ModelKind, Source};
+use crate::scenario::{self, ModelKind, Scenario, Source};
+use crate::status::is_estimate;
 
 pub(super) const SEED: &str = "seed";
 const SWEEP_COMMAND: &str = "sweep";
@@ -41,6 +45,12 @@ pub(super) struct Plan {
     /// Whether the first key's values are the names of designs.
     pub has_designs: bool,
     pub points: Vec<Point>,
+    pub skipped: Vec<Skipped>,
+    pub fidelity: Fidelity,
+    /// What its designs are ranked by, if they are.
+    pub merit: Option<Merit>,
+    /// With `--refine`, once its own runs are over.
+    pub finalists: Option<Box<Finalists>>,
     /// Whether another release has made just this sweep in the folder, so that nothing is to be written.
     pub is_stored: bool,
 }
@@ -66,10 +76,13 @@ impl Plan {
             return refuse(format!("that is more than {MOST_RUNS} combinations"));
         }
 
-        let keys = axes.iter().map(|axis| axis.key.clone()).collect();
+        let keys = Vec::from_iter(axes.iter().map(|axis| axis.key.clone()));
+        flags.choice.validate(&keys)?;
         let mut plan = Self {
             seeds: flags.seeds,
             has_designs: flags.designs.is_some(),
+            fidelity: flags.choice.fidelity,
+            merit: flags.choice.merit(),
             ..Self::empty(&flags.source, flags.out(), keys)
         };
         let source_of = |values: &[String]| {
@@ -78,7 +91,7 @@ impl Plan {
             flags.source.with(varied)
         };
         // This release may refuse what another has run.
-        if let Some(sweep) = StoredSweep::find(&plan.out) {
+        if let Some(sweep) = StoredSweep::find(&plan.out).filter(|_| flags.choice.filters.is_empty()) {
             let mut stored = sweep.runs(&flags.source, models);
             let points = combinations(&axes).into_iter().map(|values| {
                 let source = source_of(&values);
@@ -91,45 +104,96 @@ impl Plan {
             }
             plan.points.clear();
         }
-        let mut inputs = Inputs::default();
-        for values in combinations(&axes) {
-            plan.points.push(Point::new(source_of(&values), &plan.keys, values, models, &mut inputs)?);
+        candidates::admit(&mut plan, &combinations(&axes), source_of, flags, models)?;
+        plan.settle_folders()?;
+        plan.require_merit(models)?;
+        validation::print_warnings(&plan.points);
+        Ok(plan)
+    }
+
+    /// Refuses a `--by` that the results of its first and last runs will lack.
+    fn require_merit(&self, models: &[ModelKind]) -> Result<(), Failure> {
+        let Some(merit @ Merit::Named(_)) = &self.merit else { return Ok(()) };
+        let blank = |point: &Point| Scenario::of_job(point.job.clone(), models).ok()?.overview.blank_result();
+        let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine();
+        match Vec::from_iter(
+            [self.points.first(), self.points.last()].into_iter().filter_map(|it| blank(it?)),
+        ) {
+            blanks if blanks.is_empty() || blanks.iter().any(is_in) => Ok(()),
+            blanks => Err(merit.missing_from(&blanks[0])),
         }
-        validation::refuse_axes_without_effect(&plan.keys, &plan.points)?;
-        let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
-        for point in &mut plan.points {
+    }
+
+    /// Gives each run the folder that it has had before, if any. It refuses two runs that would share one.
+    pub fn settle_folders(&mut self) -> Result<(), Failure> {
+        let (mut earlier, mut labels) = (self.earlier_folders(), HashMap::new());
+        for point in &mut self.points {
             let hash = short_hash(&point.job);
             if let Some(duplicate) = labels.insert(hash.clone(), point.label.clone()) {
-                return refuse(format!("{duplicate} and {} are the same scenario", point.label));
+                return Err(Failure::BadInput(miette!(
+                    "{duplicate} and {} are the same scenario",
+                    point.label
+                )));
             }
             if let Some(folder) = earlier.remove(&hash) {
                 point.folder = folder;
             }
         }
-        validation::print_warnings(&plan.points);
-        Ok(plan)
+        Ok(())
     }
 
     /// One that has no runs yet.
     pub fn empty(source: &Source, out: PathBuf, keys: Vec<String>) -> Self {
+        Self::named(source.name(), out, keys)
+    }
+
+    /// One for further runs in this one's folder, which are no rows of its table.
+    pub fn beside(&self, fidelity: Fidelity) -> Self {
+        Self { fidelity, ..Self::named(self.scenario.clone(), self.out.clone(), self.keys.clone()) }
+    }
+
+    fn named(scenario: String, out: PathBuf, keys: Vec<String>) -> Self {
         Self {
             out,
             command: SWEEP_COMMAND,
-            scenario: source.name(),
+            scenario,
             keys,
             seeds: None,
             has_designs: false,
             points: Vec::new(),
+            skipped: Vec::new(),
+            fidelity: Fidelity::Packet,
+            merit: None,
+            finalists: None,
             is_stored: false,
         }
     }
 
+    /// The places of the runs, in groups that differ only in their seed.
+    pub fn designs(&self) -> Vec<Vec<usize>> {
+        let (places, keys) = (Vec::from_iter(0..self.points.len()), self.design_keys().len());
+        let values = |&run: &usize| &self.points[run].values[..keys];
+        places.chunk_by(|one, other| values(one) == values(other)).map(Vec::from).collect()
+    }
+
+    fn design_keys(&self) -> &[String] {
+        &self.keys[..self.keys.len() - usize::from(self.seeds.is_some())]
+    }
+
+    /// The label and the values that a run has with those.
+    pub fn design_of(&self, run: usize) -> (String, Map<String, Value>) {
+        let (keys, values) = (self.design_keys(), &self.points[run].values);
+        let label = if keys.is_empty() { self.scenario.clone() } else { point::label(keys, values) };
+        (label, point::by_key(keys, values))
+    }
+
     /// The runs that are there already, by their hashes, whichever flags led to them.
     fn earlier_folders(&self) -> HashMap<String, PathBuf> {
-        let entries = fs::read_dir(self.out.join(RUNS)).into_iter().flatten().flatten();
+        let runs = point::folder_of(self.fidelity);
+        let entries = fs::read_dir(self.out.join(runs)).into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
         names
-            .filter_map(|name| Some((name.rsplit_once('-')?.1.into(), [RUNS, &name].iter().collect())))
+            .filter_map(|name| Some((name.rsplit_once('-')?.1.into(), [runs, &name].iter().collect())))
             .collect()
     }
 
@@ -150,7 +214,14 @@ impl Plan {
 
     fn require_folders(&self) -> Result<(), Failure> {
         self.require_folder()?;
-        self.points.iter().try_for_each(|point| point.require_folder(&self.path(point)))
+        self.all_points().try_for_each(|point| point.require_folder(&self.path(point)))
+    }
+
+    /// Its own and its finalists'.
+    pub fn all_points(&self) -> impl Iterator<Item = &Point> {
+        let finalists =
+            self.finalists.iter().flat_map(|it| it.estimates.points.iter().chain(&it.packets.points));
+        self.points.iter().chain(finalists)
     }
 
     /// Lists the runs in the folder.
@@ -169,39 +240,71 @@ impl Plan {
         self.require_folder()?;
         // If others may write in the folder, they could otherwise be the first to make this, with results in it.
         directory::make(&out.join(RUNS))?;
+        directory::make(&out.join(point::folder_of(self.fidelity)))?;
         // A search has no runs to list until it ends, and may yet be refused.
         if self.points.is_empty() && is_at_start { Ok(()) } else { directory::write(out, SWEEP, manifest) }
     }
 
     pub fn manifest(&self) -> Value {
-        json!({
+        let mut manifest = json!({
             "command": self.command,
             "release": RELEASE,
             "scenario": self.scenario,
             "varied": self.keys,
             "seeds": self.seeds,
             "runs": Vec::from_iter(self.points.iter().map(|point| self.entry(point))),
-        })
+        });
+        if self.fidelity == Fidelity::Flow {
+            manifest["fidelity"] = "flow".into();
+        }
+        if let Some(merit) = &self.merit {
+            manifest["by"] = json!(merit);
+        }
+        if !self.skipped.is_empty() {
+            manifest["skipped"] = json!(self.skipped);
+        }
+        if let Some(finalists) = &self.finalists {
+            (manifest["finalists"], manifest["refine_set"]) =
+                (finalists.manifest(), json!(finalists.overrides));
+        }
+        manifest
     }
 
     /// The plan of a later command, if that has listed other runs in the folder. It is only for reading them.
     pub fn successor(&self) -> Option<Self> {
         let manifest: Value = directory::read_json(&self.out.join(SWEEP)).ok()?;
-        let own = self.points.first().filter(|_| manifest["runs"] != self.manifest()["runs"])?;
+        let ours = self.manifest();
+        // Another process with this very command may have yet to pick its finalists.
+        let has_other_finalists =
+            manifest["finalists"].is_array() && manifest["finalists"] != ours["finalists"];
+        let own = self.points.first().filter(|_| manifest["runs"] != ours["runs"] || has_other_finalists)?;
         let keys: Vec<String> = serde_json::from_value(manifest["varied"].clone()).ok()?;
-        let point = |run: &Value| {
-            let folder = run["folder"].as_str().filter(|folder| own::inside(&self.out, folder).is_ok())?;
+        let point = |run: &Value, folder: &str| {
+            let folder = run[folder].as_str().filter(|folder| own::inside(&self.out, folder).is_ok())?;
             let values =
                 Option::from_iter(keys.iter().map(|key| run["values"][key].as_str().map(str::to_owned)))?;
             let mut point = Point::stored(own.source.with([]), &keys, values, folder.into());
             point.job.version = own.job.version;
             Some(point)
         };
-        Some(Self {
-            points: Option::from_iter(manifest["runs"].as_array()?.iter().map(point))?,
+        let mut later = Self {
+            points: Option::from_iter(manifest["runs"].as_array()?.iter().map(|run| point(run, "folder")))?,
             has_designs: keys.first().is_some_and(|key| key == designs::KEY),
-            ..Self::empty(&own.source, self.out.clone(), keys)
-        })
+            seeds: serde_json::from_value(manifest["seeds"].clone()).ok().filter(|_| !keys.is_empty())?,
+            fidelity: if is_estimate(&manifest) { Fidelity::Flow } else { Fidelity::Packet },
+            merit: manifest.get("by").and_then(|by| serde_json::from_value(by.clone()).ok()),
+            ..Self::empty(&own.source, self.out.clone(), keys.clone())
+        };
+        if let Some(runs) = manifest["finalists"].as_array() {
+            let mut finalists =
+                Finalists::none(&later, serde_json::from_value(manifest["refine_set"].clone()).ok()?);
+            for run in runs {
+                finalists
+                    .add(run["run"].as_u64()? as usize, [point(run, "estimate")?, point(run, "folder")?]);
+            }
+            later.finalists = Some(finalists.into());
+        }
+        Some(later)
     }
 
     /// Refuses a folder that has files which this sweep would write over, and which an earlier one like it did not write.
@@ -247,8 +350,7 @@ impl Plan {
 
     /// A run, as the manifest and the JSON lines name it.
     pub fn entry(&self, point: &Point) -> Value {
-        let values = self.keys.iter().zip(&point.values).map(|(key, value)| (key.clone(), json!(value)));
-        json!({ "folder": point.folder.to_string_lossy(), "values": Map::from_iter(values) })
+        json!({ "folder": point.folder.to_string_lossy(), "values": point::by_key(&self.keys, &point.values) })
     }
 
     pub fn path(&self, point: &Point) -> PathBuf {

@@ -10,8 +10,9 @@ use super::child::Run;
 use super::overview;
 use super::plan::Plan;
 use super::point::Point;
-use super::status::Status;
+use super::status::{ESTIMATED, Status};
 use super::table::Table;
+use crate::arguments::Fidelity;
 use crate::display::{print, warn};
 use crate::preemption::STOPPING;
 
@@ -36,9 +37,10 @@ impl<'a> Progress<'a> {
             ProgressBar::new(runs as u64 * STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
         let progress = Self { plan, bar: (!json).then_some(bar), ended, next_progress: Instant::now() };
         let before = if ended > 0 { format!(", {ended} of them finished before") } else { String::new() };
+        let what = if plan.fidelity == Fidelity::Flow { "estimates" } else { "runs" };
         progress.print(
             json!({ "type": "sweep", "runs": runs, "finished": ended, "workers": cores }),
-            Some(format!("{runs} runs on {cores} cores{before}")),
+            Some(format!("{runs} {what} on {cores} cores{before}")),
         );
         progress
     }
@@ -67,7 +69,10 @@ impl<'a> Progress<'a> {
                 point,
                 json!({ "type": "run_ended", "status": status, "reason": reason, "warnings": warnings }),
             ),
-            Some(format!("[{}/{}] {}: {status}{why}", self.ended, self.plan.points.len(), point.label)),
+            // Estimates come by the thousand, and the bar counts them.
+            (status != ESTIMATED).then(|| {
+                format!("[{}/{}] {}: {status}{why}", self.ended, self.plan.points.len(), point.label)
+            }),
         );
     }
 
@@ -96,20 +101,6 @@ impl<'a> Progress<'a> {
         }
     }
 
-    pub fn conclude(self, table: &Table) {
-        self.bar.iter().for_each(ProgressBar::finish_and_clear);
-        let [csv, parquet, summary] = Table::FILES
-            .map(|name| warpsim_store::held::name_of(&self.plan.out.join(name)).display().to_string());
-        let means = self.plan.seeds.map_or(String::new(), |_| format!(", and their means in {summary}"));
-        self.print(
-            json!({ "type": "table", "csv": csv, "parquet": parquet, "summary": summary, "rows": table.rows }),
-            Some(format!(
-                "\n{}\nAll the columns are in {csv} and {parquet}{means}",
-                overview::render(table, self.plan)
-            )),
-        );
-    }
-
     fn with_run(&self, point: &Point, mut line: Value) -> Value {
         let entry = self.plan.entry(point);
         ["folder", "values"].into_iter().for_each(|key| line[key] = entry[key].clone());
@@ -123,4 +114,21 @@ impl<'a> Progress<'a> {
             (Some(_), None) => {}
         }
     }
+}
+
+/// Prints a sweep's last words.
+pub(super) fn conclude(plan: &Plan, table: &Table, json: bool) {
+    let [csv, parquet, summary] =
+        Table::FILES.map(|name| warpsim_store::held::name_of(&plan.out.join(name)).display().to_string());
+    print(&if json {
+        let mut line = json!({ "type": "table", "csv": csv, "parquet": parquet, "summary": summary, "rows": table.rows });
+        table.ranking.iter().for_each(|ranking| line["ranking"] = json!(ranking));
+        if !plan.skipped.is_empty() {
+            line["skipped"] = json!(plan.skipped);
+        }
+        line.to_string()
+    } else {
+        let means = plan.seeds.map_or(String::new(), |_| format!(", and their means in {summary}"));
+        format!("\n{}\nAll the columns are in {csv} and {parquet}{means}", overview::render(table, plan))
+    });
 }

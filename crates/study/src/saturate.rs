@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use clap::Args;
@@ -117,6 +118,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
             search.run_ahead(&loads_to_come(low, high))?;
             *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
         }
+        search.run_checks_ahead(low, high)?;
         let mut goal = None;
         if search.confirm(low, high)? {
             search.try_light_loads(low)?;
@@ -166,23 +168,68 @@ impl Search<'_> {
     /// can't use. That only fills their folders: the search takes the same steps on any machine.
     fn run_ahead(&self, loads: &[f64]) -> Result<(), Failure> {
         let first = self.stream.at(loads[0], self.length)?;
-        let each = self.study.resources_of(&first);
-        let room = self
-            .stream
-            .dealer
-            .as_ref()
-            .map_or(each.times_in(self.study.scheduler.all), |it| it.room_for(&first));
-        if room < 2 || Probe::is_in(&self.study.plan.path(&first)) {
-            return Ok(());
+        if !Probe::is_in(&self.study.plan.path(&first)) {
+            let (each, room) = self.room_for(&first);
+            self.run_abreast(loads.iter().take(room).map(|&load| (load, self.length, None)), each, room);
         }
-        thread::scope(|scope| {
-            for &load in loads.iter().take(room) {
-                // A run that fails is tried again if the search comes to it, and is reported then.
-                let probe = move || _ = self.stream.probe((load, self.length), None, &self.study.plan, each);
-                _ = thread::Builder::new().spawn_scoped(scope, probe);
-            }
-        });
         Ok(())
+    }
+
+    /// Likewise for all that is still to be run if these bounds hold, the longest first.
+    fn run_checks_ahead(&self, low: f64, high: f64) -> Result<(), Failure> {
+        let (length, (each, room)) = (self.length, self.room_for(&self.stream.at(high, self.length)?));
+        let beyond = [rounded(high * self.margin()), rounded(low / self.margin())];
+        let is_tried = |load: &f64| (LEAST_LOAD..1.0).contains(load);
+        // Runs that outlast timeouts are costly, and often move the bounds.
+        if self.confirming_length(low, high) == Length::Double {
+            let confirming = beyond
+                .into_iter()
+                .take(1)
+                .filter(|_| length < Length::Double)
+                .map(|it| (it, Length::Double, None));
+            let seeded = beyond
+                .into_iter()
+                .flat_map(|load| (1..=OTHER_SEEDS).map(move |seed| (load, length, Some(seed))));
+            let light = LIGHT_LOADS.map(|share| (rounded(share * low), length, None));
+            self.run_abreast(
+                confirming.chain(seeded).chain(light).filter(|(load, ..)| is_tried(load)),
+                each,
+                room,
+            );
+        }
+        Ok(())
+    }
+
+    /// What a run like this one takes, and how many fit side by side.
+    fn room_for(&self, point: &Point) -> (Resources, usize) {
+        let each = self.study.resources_of(point);
+        let dealer = self.stream.dealer.as_ref();
+        (each, dealer.map_or(each.times_in(self.study.scheduler.all), |dealer| dealer.room_for(point)))
+    }
+
+    /// Each of the `probes` is a load, a length and a seed. With no `room` for two, they are left until they are needed.
+    fn run_abreast(
+        &self,
+        probes: impl Iterator<Item = (f64, Length, Option<u64>)>,
+        each: Resources,
+        room: usize,
+    ) {
+        let probes = Vec::from_iter(probes.filter(|_| room > 1));
+        let next = AtomicUsize::new(0);
+        let work = || {
+            while let Some(&(load, length, seed)) = probes.get(next.fetch_add(1, Relaxed)) {
+                // A run that fails is tried again if the search comes to it, and is reported then.
+                _ = self.stream.probe((load, length), seed, &self.study.plan, each);
+            }
+        };
+        thread::scope(|scope| {
+            (0..room.min(probes.len())).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, work))
+        });
+    }
+
+    /// A bound is confirmed at this many times itself, or this part of it.
+    fn margin(&self) -> f64 {
+        1.0 + MARGIN * self.stream.error
     }
 
     fn has_lost_packets(&self, low: f64, high: f64) -> bool {
@@ -196,7 +243,7 @@ impl Search<'_> {
 
     /// Moves a `bound` out, in ever longer steps, until the other seeds agree that the next step `is_too_much`, or is not.
     fn widen(&self, bound: f64, is_too_much: bool, length: Length) -> Result<f64, Failure> {
-        let (mut load, mut factor, mut steps) = (bound, 1.0 + MARGIN * self.stream.error, 0);
+        let (mut load, mut factor, mut steps) = (bound, self.margin(), 0);
         loop {
             load = rounded(if is_too_much { load * factor } else { load / factor });
             let is_beyond_all = !(LEAST_LOAD..1.0).contains(&load);
@@ -252,7 +299,7 @@ impl Search<'_> {
         if length <= self.length {
             return Ok(true);
         }
-        let margin = 1.0 + MARGIN * self.stream.error;
+        let margin = self.margin();
         let (below, mut above) =
             (rounded(low / margin), Some(rounded(high * margin)).filter(|&load| load < 1.0));
         let is_of_few_flows = self.findings(high).is_some_and(|it| it.probe.stopped_at_ps.is_none());

@@ -6,6 +6,9 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
+use crate::arguments::Fidelity;
+use crate::point::Point;
+
 /// With fewer LPs than this for each, workers mostly wait for each other.
 const LPS_FOR_A_WORKER: usize = 256;
 /// What a process needs, whatever its model.
@@ -34,7 +37,12 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
-    pub fn fit(
+    pub fn fit(&self, point: &Point, waiting: usize, running: &[Resources]) -> Option<Resources> {
+        let workers_per_run = if point.fidelity == Fidelity::Flow { Some(1) } else { self.workers_per_run };
+        Self { workers_per_run, ..*self }.fit_size(point.useful_workers, point.footprint, waiting, running)
+    }
+
+    fn fit_size(
         &self,
         useful_workers: usize,
         footprint: Bytes,
@@ -87,7 +95,7 @@ mod tests {
         };
         let mut running = Vec::new();
         while running.len() < runs
-            && let Some(resources) = scheduler.fit(
+            && let Some(resources) = scheduler.fit_size(
                 useful_workers(lps, lps),
                 Bytes(gibibytes << 30),
                 runs - running.len(),

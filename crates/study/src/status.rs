@@ -7,18 +7,22 @@ use serde_json::Value;
 use warpsim_run_folder::{Lock, is_written, withdraw_output};
 use warpsim_store::{held, own, unless_absent};
 
-use crate::directory::{self, read_json};
+use crate::directory::{self, ESTIMATE, read_json};
 use crate::failure::Failure;
 use crate::outcome::{Assessment, Warning};
 
 pub(super) const DONE: &str = "done";
+/// The same of an estimate.
+pub(super) const ESTIMATED: &str = "estimated";
+/// The code of the warning that a job needs more than `host.memory`.
+pub(super) const OUT_OF_MEMORY: &str = "out_of_memory";
 /// The column of the figures that miss their expectations. Only runs that expect something have it.
 pub(super) const UNMET: &str = "unmet";
 const FAILURE: &str = "failure.txt";
 const CLAIM: &str = ".claim";
 
 pub(super) enum Status {
-    /// It has a `result.json`, though the network in it may have deadlocked.
+    /// It has a `result.json` or an `estimate.json`, though the network in it may have deadlocked.
     Published(Value, Assessment),
     /// The design reached an impossible state: where, and why.
     Bug(String),
@@ -38,8 +42,9 @@ impl Status {
     }
 
     fn read(folder: &Path) -> io::Result<Self> {
-        Ok(if is_written(folder, "result.json")? {
-            let result = read_json(&folder.join("result.json"))?;
+        let name = if is_written(folder, ESTIMATE)? { ESTIMATE } else { "result.json" };
+        Ok(if is_written(folder, name)? {
+            let result = read_json(&folder.join(name))?;
             let assessment = Assessment::of(&result);
             Self::Published(result, assessment)
         } else if is_written(folder, "diagnostic.json")? {
@@ -57,7 +62,13 @@ impl Status {
     /// Only a run that completed is `done`. Any other that has a result goes by its outcome.
     pub fn word(&self) -> &str {
         match self {
-            Self::Published(_, Assessment { failure: None, .. }) => DONE,
+            Self::Published(result, Assessment { failure: None, .. }) => {
+                if is_estimate(result) {
+                    ESTIMATED
+                } else {
+                    DONE
+                }
+            }
             Self::Published(_, assessment) => &assessment.outcome,
             Self::Bug(_) => "bug",
             Self::Failed(_) => "failed",
@@ -74,6 +85,25 @@ impl Status {
         }
     }
 
+    pub fn result(&self) -> Option<&Value> {
+        if let Self::Published(result, _) = self { Some(result) } else { None }
+    }
+
+    /// The same, if all its traffic came to its end.
+    pub fn complete_result(&self) -> Option<&Value> {
+        self.result().filter(|_| self.reason().is_none())
+    }
+
+    /// Whether its packets miss an expectation.
+    pub fn is_unmet(&self) -> bool {
+        matches!(self, Self::Published(result, it) if !is_estimate(result) && it.unmet().next().is_some())
+    }
+
+    /// Whether it has expectations, and is an estimate, which meets none.
+    pub fn is_unjudged(&self) -> bool {
+        matches!(self, Self::Published(result, it) if is_estimate(result) && !it.expectations.is_empty())
+    }
+
     pub fn warnings(&self) -> &[Warning] {
         if let Self::Published(_, assessment) = self { &assessment.warnings } else { &[] }
     }
@@ -82,6 +112,10 @@ impl Status {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Published(..) | Self::Bug(_))
     }
+}
+
+pub(super) fn is_estimate(result: &Value) -> bool {
+    result["fidelity"] == "flow"
 }
 
 pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {

@@ -52,7 +52,7 @@ impl StoredSweep {
         let is_of_points = |table: Vec<u8>| {
             csv::Reader::from_reader(&*table).deserialize::<Row>().flatten().eq(points.iter().map(row))
         };
-        ["varied", "seeds", "runs"].iter().all(|key| self.manifest[key] == planned[key])
+        ["varied", "seeds", "runs", "fidelity"].iter().all(|key| self.manifest[key] == planned[key])
             && unless_absent(own::read(&self.out.join(RESULT_TABLES[0])))
                 .is_ok_and(|table| table.is_none_or(is_of_points))
     }

@@ -24,7 +24,7 @@ pub(super) struct Study {
 
 impl Study {
     pub fn resources_of(&self, point: &Point) -> Resources {
-        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
+        self.scheduler.fit(point, 1, &[]).expect("a lone run always fits")
     }
 
     /// Prints one of two forms of the same thing.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use serde_json::{Map, Value, json};
 
 use super::plan::SEED;
-use super::status::{DONE, UNMET};
+use super::status::{DONE, ESTIMATED, UNMET};
 
 pub(super) type Row = Map<String, Value>;
 
@@ -23,7 +23,8 @@ pub(super) fn summarise(rows: &[Row], varied: &[String]) -> Vec<Row> {
         points[place].push(row);
     }
     let pool = |runs: &Vec<&Row>| {
-        let done = Vec::from_iter(runs.iter().filter(|run| run["status"] == DONE));
+        let done =
+            Vec::from_iter(runs.iter().filter(|run| run["status"] == DONE || run["status"] == ESTIMATED));
         let mut pooled = Row::from_iter(keys.iter().map(|&key| (key.clone(), runs[0][key].clone())));
         pooled.extend([("seeds".into(), json!(runs.len())), (DONE.into(), json!(done.len()))]);
         for name in

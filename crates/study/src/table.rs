@@ -1,14 +1,16 @@
-//! The table of all results: a row for each run, and a column for each value of `result.json`.
+//! The table of all results: a row for each run, and a column for each value of `result.json` or `estimate.json`.
 
 use std::collections::HashSet;
 
 use serde_json::{Map, Value, json};
+use warpsim_command::figures;
 use warpsim_store::{held, unless_absent};
 
 use super::plan::Plan;
 use super::point::Point;
-use super::status::{Status, UNMET};
+use super::status::{Status, UNMET, is_estimate};
 use super::summary::{Row, summarise};
+use crate::choice::ranking::{self, Ranking};
 use crate::directory;
 use crate::outcome::Warning;
 use crate::publish::MODEL_VERSION;
@@ -18,6 +20,9 @@ pub(super) struct Table {
     pub rows: Vec<Row>,
     /// One for each row, if those are runs.
     pub statuses: Vec<Status>,
+    /// Those of the finalists' runs.
+    pub refined: Vec<Status>,
+    pub ranking: Option<Ranking>,
 }
 
 impl Table {
@@ -38,14 +43,24 @@ impl Table {
             };
             (row(plan, point, &status, metrics.unwrap_or_default()), status)
         };
-        let (rows, statuses) = plan.points.iter().map(read).unzip();
-        Self { rows, statuses }
+        let (mut rows, statuses): (Vec<_>, Vec<_>) = plan.points.iter().map(read).unzip();
+        let (mut ranking, mut refined) = (Ranking::new(plan, &statuses), Vec::new());
+        if let Some(ranking) = &mut ranking {
+            refined
+                .extend(plan.finalists.iter().flat_map(|finalists| finalists.read(plan, ranking, &mut rows)));
+            ranking.mark(&mut rows);
+            ranking.findings = ranking.conclusions();
+        }
+        Self { rows, statuses, refined, ranking }
     }
 
     /// A row for each point, with its seeds pooled. Those of different models never are.
     pub fn summary(&self, plan: &Plan) -> Self {
-        let keys = [&plan.keys[..], &[MODEL_VERSION.into()]].concat();
-        Self { rows: summarise(&self.rows, &keys), statuses: Vec::new() }
+        let of_ranking = ranking::COLUMNS.into_iter().filter(|_| plan.merit.is_some());
+        let keys = Vec::from_iter(
+            plan.keys.iter().cloned().chain(of_ranking.chain([MODEL_VERSION]).map(String::from)),
+        );
+        Self { rows: summarise(&self.rows, &keys), statuses: Vec::new(), refined: Vec::new(), ranking: None }
     }
 
     pub fn has_several_models(&self) -> bool {
@@ -80,6 +95,9 @@ fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
     };
     let mut row = Map::from_iter(plan.keys.iter().cloned().zip(point.values.iter().enumerate().map(typed)));
     row.insert("status".into(), json!(status.word()));
+    row.extend(
+        ranking::COLUMNS.iter().filter(|_| plan.merit.is_some()).map(|&name| (name.into(), Value::Null)),
+    );
     row.insert("reason".into(), json!(status.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));
     row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), metrics[key].clone())));
@@ -104,23 +122,10 @@ fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
             let unmet = Vec::from_iter(assessment.unmet().map(|unmet| unmet.figure.as_str()));
             row.insert(UNMET.into(), json!(unmet.join(" ")));
         }
-        flatten("", result.clone(), &mut row);
+        match is_estimate(result) {
+            true => figures::flatten("estimate.network", result["network"].clone(), &mut row),
+            false => figures::flatten("", result.clone(), &mut row),
+        }
     }
     row
-}
-
-/// Names each plain value as `--set` would: by its keys and positions, joined by dots.
-fn flatten(name: &str, value: Value, row: &mut Row) {
-    let part = |part: &str| if name.is_empty() { part.to_owned() } else { format!("{name}.{part}") };
-    match value {
-        Value::Object(fields) => fields.into_iter().for_each(|(key, value)| flatten(&part(&key), value, row)),
-        // These may be of any length, and would take a column for each item.
-        Value::Array(_)
-            if ["network.deadlock_cycle", "network.expectations"].contains(&name)
-                || name.ends_with(".warnings") => {}
-        Value::Array(list) => {
-            list.into_iter().enumerate().for_each(|(at, value)| flatten(&part(&at.to_string()), value, row))
-        }
-        plain => _ = row.entry(name).or_insert(plain),
-    }
 }

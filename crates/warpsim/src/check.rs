@@ -1,28 +1,17 @@
 //! `warpsim check`: validates a scenario and says how large it is and what it will cost, without running it.
 
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use warpsim_engine::{Scaling, count_lps};
 use warpsim_model::Time;
-use warpsim_runtime::Simulation;
 
 use crate::arguments::HostsFlag;
 use crate::display;
 use crate::failure::Failure;
+use crate::forecast::{SLOW_RUN, core_seconds, roughly};
 use crate::host::{count_machines, parse_hosts};
 use crate::outcome::Warning;
 use crate::scenario::{Finding, ModelKind, Scenario, Source, memory};
-
-/// What an event costs one core of a recent server, in a model of a thousand LPs. The second part is for misses of the
-/// cache, and grows with the fourth root of their number.
-const SECONDS_AN_EVENT: [f64; 2] = [62e-9, 16e-9];
-/// What it costs besides if it is alone in its round, and the events in a round with which that is halved.
-const SECONDS_ALONE: f64 = 350e-9;
-const FEW_EVENTS: f64 = 40.0;
-/// Events that are far apart cost as much in a model that has no lookahead to go by.
-const ROUND_OF_ONE_PIECE: Time = Time::from_ns(1000);
-/// A congested network costs about this many times as much. So does one with very many connections open at once.
-const SLOW_RUN: f64 = 4.0;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -90,21 +79,6 @@ fn as_text(scenario: &Scenario) -> String {
     lines.join("\n  ")
 }
 
-/// That is what one worker takes. Several also wait for each other.
-fn core_seconds(events: u64, simulation: &dyn Simulation) -> f64 {
-    let ([running, missing], lps, scaling) =
-        (SECONDS_AN_EVENT, count_lps(&simulation.layout()), simulation.scaling());
-    let together = match (scaling.lookahead, simulation.busy_until()) {
-        (Some(_), _) => scaling.events_in_a_round,
-        (None, end) => {
-            events as f64 * ROUND_OF_ONE_PIECE.0 as f64
-                / end.unwrap_or_default().max(ROUND_OF_ONE_PIECE).0 as f64
-        }
-    };
-    let alone = SECONDS_ALONE / (1.0 + together / FEW_EVENTS);
-    events as f64 * (running + missing * (f64::from(lps) / 1000.0).sqrt().sqrt() + alone)
-}
-
 /// Why a run can use no more machines than it can.
 fn reason(scaling: Scaling) -> String {
     let (Scaling { lookahead, events_in_a_round, pieces }, machines) = (scaling, scaling.useful_vms());
@@ -124,12 +98,6 @@ fn reason(scaling: Scaling) -> String {
             if machines == 1 { "several machines" } else { "more machines" },
         ),
     }
-}
-
-/// To two significant digits.
-fn roughly(number: f64) -> String {
-    let rounded: f64 = format!("{number:.1e}").parse().unwrap_or(number);
-    if rounded < 100.0 { rounded.to_string() } else { HumanCount(rounded as u64).to_string() }
 }
 
 fn as_json(scenario: &Scenario) -> Value {

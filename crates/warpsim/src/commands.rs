@@ -41,6 +41,8 @@ pub(crate) enum Command {
         #[arg(required = true, value_name = "DIR")]
         folders: Vec<PathBuf>,
     },
+    /// Print the keys and the figures in which two runs differ
+    Diff(crate::diff::Arguments),
     /// Write what the ranks of a run's jobs did, as a file for Perfetto
     Trace(crate::trace::Arguments),
     /// Say which links delayed a run's messages, or what led to its impossible state

@@ -21,6 +21,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "ethernet.toml",
     "rail-cluster.toml",
     "racks.toml",
+    "moe.toml",
     "two-jobs.toml",
     "llama3.toml",
     "in-network.toml",
@@ -39,6 +40,7 @@ const EXAMPLES: &[(&str, &str)] = &embed![
     "sign-off.toml",
     "probes.toml",
     "topologies.designs",
+    "fabrics.designs",
     "simai-workload.txt",
 ];
 /// The examples point editors at this schema, which is written beside them.

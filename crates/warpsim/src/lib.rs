@@ -5,6 +5,7 @@
 
 mod check;
 mod commands;
+mod diff;
 mod examples;
 mod explain;
 mod interruption;
@@ -68,6 +69,8 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         Command::Verify(_) | Command::Finisher => warpsim_runtime::use_a_heap_for_each_thread(),
         Command::Explain(explain) if explain.is_of_bug() => warpsim_runtime::use_a_heap_for_each_thread(),
         Command::Run(run) if run.is_sequential() => warpsim_runtime::use_a_heap_for_each_thread(),
+        // It builds models on all cores.
+        Command::Sweep(_) => warpsim_runtime::use_a_heap_for_each_thread(),
         _ => warpsim_runtime::use_one_heap(),
     }
     match command {
@@ -98,6 +101,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),
+        Command::Diff(arguments) => diff::command(&arguments),
         Command::Trace(arguments) => trace::command(&arguments),
         Command::Agent => sweep::remote::serve(),
         Command::NameBuild => launch::answer_query(),

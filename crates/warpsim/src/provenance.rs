@@ -9,7 +9,7 @@ use serde_json::Value;
 use warpsim_run_folder::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
 use warpsim_store::own;
 
-use crate::directory::{self, EXPLANATIONS, JOB, SWEEP, TABLES};
+use crate::directory::{self, ESTIMATE, EXPLANATIONS, JOB, SWEEP, TABLES};
 use crate::failure::{Failure, While};
 use crate::{display, run_names};
 
@@ -49,7 +49,9 @@ impl Subjects {
 /// lacks its receipts can't show whose its verdict is, and only gets a warning.
 fn require_own_figures(folder: &Path) -> Result<(), Failure> {
     let manifest: Value = directory::read_json(&folder.join(SWEEP)).unwrap_or_default();
-    let listed = directory::listed_runs(folder, &manifest["runs"]).map(|run| run.and_then(refuse_replaced));
+    let listed =
+        ["runs", "finalists"].into_iter().flat_map(|list| directory::listed_runs(folder, &manifest[list]));
+    let listed = listed.map(|run| run.and_then(refuse_replaced));
     let mut runs = listed.chain([Ok(folder.to_owned())]);
     match runs.try_fold(true, |are_proven, run| Ok(is_proven(&run?)? && are_proven)) {
         Ok(true) => {}
@@ -79,7 +81,7 @@ fn is_proven(run: &Path) -> io::Result<bool> {
     if !run.join(JOB).exists() {
         return Ok(true);
     }
-    for name in if Publication::look_in(run)? { &FINAL_FILES[..] } else { &[PARTIAL] } {
+    for name in if Publication::look_in(run)? { &FINAL_FILES[..] } else { &[PARTIAL, ESTIMATE] } {
         let file = own::inside(run, name)?;
         match require_outputs(run, &[name]) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),

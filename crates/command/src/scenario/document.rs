@@ -17,7 +17,7 @@ use crate::failure::Failure;
 pub(super) struct Document {
     name: String,
     pub text: String,
-    overrides: Vec<Override>,
+    pub overrides: Vec<Override>,
     places: OnceLock<Places>,
 }
 
@@ -61,15 +61,15 @@ impl Document {
     }
 
     /// The scenario's values, with the overrides applied.
-    pub fn parse(&self) -> Result<toml::Table, Failure> {
+    pub fn parse(&mut self) -> Result<toml::Table, Failure> {
         let mut table = self.text.parse().map_err(|error: toml::de::Error| {
             let problem = format!("this is not valid TOML: {}", error.message());
             let fix = "write each `key = value` once, with words and quantities in quotes: delay = \"100ns\"";
             let finding = self.finding(Severity::Error, "syntax", Invalid::new("", problem, fix));
             Failure::BadInput(Finding { source: self.excerpt(error.span()), ..finding }.into())
         })?;
-        for value in &self.overrides {
-            value.apply(&mut table).map_err(|invalid| self.refuse(&invalid))?;
+        for nth in 0..self.overrides.len() {
+            self.overrides[nth].apply(&mut table).map_err(|invalid| self.refuse(&invalid))?;
         }
         Ok(table)
     }

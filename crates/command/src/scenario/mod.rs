@@ -67,6 +67,9 @@ pub trait Overview: Send + Sync {
     /// See [`FromScenario::inventory`].
     fn inventory(&self) -> Option<Value>;
 
+    /// See [`FromScenario::blank_result`].
+    fn blank_result(&self) -> Option<Value>;
+
     /// See [`FromScenario::verdicts`].
     fn verdicts(&self) -> Summary;
 }
@@ -78,6 +81,10 @@ impl<D: FromScenario> Overview for SharedDesign<D> {
 
     fn inventory(&self) -> Option<Value> {
         self.get().inventory()
+    }
+
+    fn blank_result(&self) -> Option<Value> {
+        self.get().blank_result()
     }
 
     fn verdicts(&self) -> Summary {
@@ -215,7 +222,7 @@ impl Scenario {
 
     /// Reads and validates a scenario, and prints nothing.
     pub fn read(source: &Source, models: &[ModelKind]) -> Result<Self, Failure> {
-        let document = Document::read(source)?;
+        let mut document = Document::read(source)?;
         let mut table = document.parse()?;
         let kind = choose(table.remove("model"), models).map_err(|invalid| document.refuse(&invalid))?;
         let mut ignored = kind.remove_other_models(&mut table, models);
@@ -229,13 +236,13 @@ impl Scenario {
                 .map_err(|invalid| describe_missing_key(invalid, schema))
                 .map_err(|invalid| document.refuse(&explain_missing_table(invalid, &ignored)))?;
         ignored.extend(inputs.ignored);
-        let is_set = |ignored: &&IgnoredKey| source.overrides.iter().any(|set| ignored.covers(&set.key));
+        let is_set = |ignored: &&IgnoredKey| document.overrides.iter().any(|set| ignored.covers(&set.key));
         if let Some(key) = ignored.iter().find(is_set).filter(|_| !source.lenient) {
             return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
         }
         // An override may be all that gives such a key, so it is not refused. It may give a whole table that holds the key.
         let is_in_table =
-            |key: &IgnoredKey| source.overrides.iter().any(|set| ignored::is_within(&key.key, &set.key));
+            |key: &IgnoredKey| document.overrides.iter().any(|set| ignored::is_within(&key.key, &set.key));
         ignored.extend(inputs.required_in_vain.iter().filter(|key| is_set(key) || is_in_table(key)).cloned());
         let job = Job {
             model: kind.name.to_owned(),
@@ -285,6 +292,11 @@ impl Scenario {
         let mut settings = settings::of(&self.job);
         settings.retain(|key, _| !self.ignored.iter().any(|ignored| ignored.covers(key)));
         settings
+    }
+
+    /// The key of an override, with each entry that it names given by its position.
+    pub fn key_of<'a>(&'a self, typed: &'a str) -> &'a str {
+        self.document.overrides.iter().find(|set| set.typed_key == typed).map_or(typed, |set| &set.key)
     }
 
     /// How far its flow estimate can be trusted. It fails if that would be blind to something in the scenario.

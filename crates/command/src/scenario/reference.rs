@@ -11,7 +11,7 @@ const PREFACE: &str = "# Scenario reference
 A scenario is a TOML file. An unknown key is an error. A key that is for the chosen `kind` and has no default must be given.
 A key that does not apply (it is for another kind or another model, or for links that the topology lacks) is ignored with a warning,
 and may be left out. It is an error to `--set` such a key in a single run, or to `--vary` one that applies in none of a sweep's runs.
-`--set traffic.0.load=0.6` overrides a key on the command line.
+`--set traffic.0.load=0.6` overrides a key on the command line. An entry that has a `name` goes by that too.
 
 For completion and checks as you type, save what `warpsim schema` prints, and start the scenario with a line such as
 `#:schema network.json`. Editors that use Taplo or Tombi read it.";
@@ -96,6 +96,7 @@ impl Page {
             _ if has_kind(key) => "`{ kind = …, … }`".to_owned(),
             _ if keys::is_table(key) => format!("`{}`", keys::template(key)),
             "array" => format!("a list, each {}", self.value(&key["items"])),
+            "object" if key["additionalProperties"]["type"] == "number" => "a table of numbers".to_owned(),
             "integer" => "a whole number".to_owned(),
             "number" => "a number".to_owned(),
             "boolean" => "`true` or `false`".to_owned(),

@@ -1,11 +1,12 @@
 //! The parts that a network is built from: what an architect would have to buy.
 
 use serde::Serialize;
+use warpsim_model::Bandwidth;
 
 use crate::Network;
 use crate::ids::RouterId;
 use crate::link_layer::link::Tier;
-use crate::report::cost::TotalCost;
+use crate::report::cost::{Part, PartCounts, TotalCost, rated_speed};
 use crate::topology::wires;
 
 #[derive(Serialize)]
@@ -46,14 +47,11 @@ impl Inventory {
         let cuts = cuts.filter_map(|(count, tier)| count.checked_mul(links.bandwidth(tier).ok()?.0));
         let (endpoint, local) =
             (u64::from(shape.endpoints) * u64::from(network.placement.planes), shape.links - global);
-        let ports = || routers().map(|router| u64::from(topology.radix(router))).sum();
         Self {
             routers: shape.routers,
             max_radix,
             links: LinkCounts { endpoint, local, global },
-            cost: network
-                .costs
-                .map(|costs| costs.total(shape.routers.into(), ports(), [endpoint, local, global])),
+            cost: total_cost(network),
             buffer_bytes_per_router: match &network.ethernet {
                 Some(fabric) => routers()
                     .map(|router| fabric.switch.buffer_bytes(router, network.parts()))
@@ -73,9 +71,36 @@ fn has_all_links_at_full_rate(Network { links, circuits, .. }: &Network) -> bool
         && between_routers.all(|kind| links[kind].bandwidth == links.full_rate(kind))
 }
 
+fn total_cost(network @ Network { topology, placement, links, .. }: &Network) -> Option<TotalCost> {
+    let prices = network.costs.as_ref()?;
+    let speeds = Vec::from_iter(links.numbers().map(|kind| rated_speed(links, kind)));
+    let (mut counts, mut ends) = (PartCounts::new(), vec![0_u64; speeds.len()]);
+    let mut add = |part, speed, count| *counts.entry((part, speed)).or_default() += count;
+    for router in (0..topology.shape().routers).map(RouterId) {
+        let to_endpoints = placement.endpoints_at(router).map(|end| topology.endpoint_link_at(router, end));
+        let (mut fastest, mut unused) = (Bandwidth(0), u64::from(topology.radix(router)));
+        for kind in wires(&**topology, router).map(|(_, wire)| wire.link).chain(to_endpoints) {
+            (fastest, unused) = (fastest.max(speeds[kind.index()]), unused - 1);
+            ends[kind.index()] += 1;
+        }
+        add(Part::Router, fastest, 1);
+        add(Part::Port, fastest, unused);
+    }
+    for kind in links.numbers() {
+        for part in [Part::Port, Part::Link(links[kind].tier)] {
+            add(part, speeds[kind.index()], ends[kind.index()]);
+        }
+    }
+    // A link between routers was seen from both its ends.
+    let between_routers =
+        counts.iter_mut().filter(|((part, _), _)| matches!(part, Part::Link(Tier::Local | Tier::Global)));
+    between_routers.for_each(|(_, count)| *count /= 2);
+    Some(prices.total(&counts))
+}
+
 /// The network's cost in words, if the scenario has a `[cost]`.
 pub fn describe_cost(network: &Network) -> Option<String> {
-    let TotalCost { price, watts } = network.costs.and_then(|_| Inventory::new(network, 0).cost)?;
+    let TotalCost { price, watts } = total_cost(network)?;
     Some(format!("a price of {price}, and {watts} W"))
 }
 

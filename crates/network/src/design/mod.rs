@@ -38,6 +38,7 @@ use crate::link_layer::faults::Faults;
 use crate::link_layer::link::{BANDWIDTHS, Links, Tier};
 use crate::probe::design::Probe;
 use crate::reduction::{Forest, Group};
+use crate::report::cost::PriceList;
 use crate::report::{Recording, summary};
 use crate::router::design::{Hello, RouterDesign};
 use crate::router::marking::RouterMarking;
@@ -165,10 +166,7 @@ impl FromScenario for Network {
             recording: Recording::new(&given.output)?,
             probes: Probe::all(&given.output.probes, protocol.is_some(), &*topology, &placement)?,
             expectations: Vec::new(),
-            costs: given
-                .cost
-                .map(|costs| costs.checked(Tier::ALL.map(|tier| links.has(tier))))
-                .transpose()?,
+            costs: given.cost.as_ref().map(|costs| PriceList::new(costs, &links)).transpose()?,
             least_delay,
             least_delay_except_downlinks,
             injection_bandwidth,
@@ -292,6 +290,10 @@ impl FromScenario for Network {
 
     fn inventory(&self) -> Option<Value> {
         Some(json!(Inventory::new(self, 0)))
+    }
+
+    fn blank_result(&self) -> Option<Value> {
+        Some(json!({ "network": summary::blank(self) }))
     }
 
     fn verdicts(&self) -> Summary {

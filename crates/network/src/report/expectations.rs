@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use warpsim_model::Invalid;
 pub use warpsim_model::expectation::describe_verdict;
-use warpsim_model::expectation::{RELATIONS, Relation, Unit};
+use warpsim_model::expectation::{RELATIONS, Relation, Unit, part_of};
 
 use crate::scenario::keys::Keys;
 
@@ -76,7 +76,7 @@ fn is_of_nothing(figure: &str, result: &Value) -> bool {
         |entry: &Value| entry["trace"]["operations"] == 0 || entry["iteration_time_ps"].as_f64() == Some(0.0);
     match Vec::from_iter(steps(figure))[..] {
         ["inventory", ..] => false,
-        ["traffic", entry, ..] => entry.parse().is_ok_and(|entry: usize| is_empty(&result["traffic"][entry])),
+        ["traffic", entry, ..] => part_of(&result["traffic"], entry).is_some_and(is_empty),
         _ => result["traffic"].as_array().is_some_and(|all| all.iter().all(is_empty)),
     }
 }
@@ -184,12 +184,14 @@ fn find<'a>(result: &'a Value, figure: &str) -> Result<&'a Value, (String, Strin
         Value::Object(table) => {
             format!("go on with one of {}", Vec::from_iter(table.keys().map(String::as_str)).join(", "))
         }
-        Value::Array(list) => format!("that list has {} entries, which count from 0", list.len()),
+        Value::Array(list) => {
+            format!("that list has {} entries, which count from 0 or go by their `name`", list.len())
+        }
         _ => "end the path before it".to_owned(),
     };
     let mut value = result;
     for step in steps(figure) {
-        let next = value.get(step).or_else(|| value.get(step.parse::<usize>().ok()?));
+        let next = part_of(value, step);
         value = next.ok_or_else(|| (format!("the result has no `{step}` there"), options(value)))?;
     }
     match value {

@@ -40,14 +40,20 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     Summary { json: [("network".to_owned(), json)].into_iter().collect(), text: lines.join("\n") }
 }
 
-/// Checks `[[expect]]` against the result of a run in which nothing happens, which has all the figures.
+/// The result of a run in which nothing happens, which has all the figures.
+pub fn blank(network: &Network) -> Value {
+    let mut blank = Findings::new(&mut Tally::default().total(), None, network).json(network);
+    // Any other figure that may be null is a number.
+    blank["deadlock_free"] = true.into();
+    blank
+}
+
+/// Checks `[[expect]]` against a blank result.
 pub fn expectations(given: &[ExpectKeys], network: &Network) -> Result<Vec<Expectation>, Invalid> {
     if given.is_empty() {
         return Ok(Vec::new());
     }
-    let mut blank = Findings::new(&mut Tally::default().total(), None, network).json(network);
-    // Any other figure that may be null is a number.
-    blank["deadlock_free"] = true.into();
+    let blank = blank(network);
     let build = |(number, given)| Expectation::new(given, Keys(&format!("expect.{number}")), &blank);
     given.iter().enumerate().map(build).collect()
 }

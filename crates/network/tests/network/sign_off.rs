@@ -63,6 +63,24 @@ fn the_cost_is_the_sum_over_routers_ports_and_links() {
 }
 
 #[test]
+fn a_part_costs_what_the_slowest_does_that_is_fast_enough() {
+    // Two leaves, each with three endpoints at 100 Gb/s, and one spine at 400.
+    let tree = "topology = { kind = 'clos', children = [3, 2], parents = [1, 1] }";
+    let study = Study::new(tree).with("links.bandwidth = { endpoint = '100Gbps', global = '400Gbps' }");
+    let price = |study: &Study, costs: &str| study.with(costs).run().real("inventory/price");
+    let speeds = "{ 800Gbps = 8000, 100Gbps = 1, 400Gbps = 100 }";
+    assert_eq!(price(&study, &format!("cost.port.price = {speeds}")), 406.0);
+    assert_eq!(price(&study, &format!("cost.router.price = {speeds}")), 300.0);
+    let links =
+        "cost.link = { endpoint.price = { 200Gbps = 1 }, global.price = { 400Gbps = 100, 800Gbps = 8000 } }";
+    assert_eq!(price(&study, links), 206.0);
+    assert_eq!(price(&study.with("links.slow = [{ routers = [0, 2], factor = 0.3 }]"), links), 206.0);
+    for (costs, key) in [("{ 100Gbps = 1 }", "cost.port.price"), ("{ fast = 1 }", "cost.port.price.fast")] {
+        assert_eq!(study.with(&format!("cost.port.price = {costs}")).build().err().unwrap().key, key);
+    }
+}
+
+#[test]
 fn a_kind_of_link_that_has_no_cost_while_others_have_one_is_refused() {
     let graph = Study::new("topology = { kind = 'graph', file = 'wiring' }").file("0,1");
     let priced = graph.with("cost.link = { endpoint.price = 1, global.price = 50 }");

@@ -10,10 +10,10 @@ const OWN_MEASURES = ["iteration_time_ps", "time_to_first_token_ps.p99", "respon
 /** Names as in `results.csv`, the best first: figures that are given a bound, and then what the traffic is judged by. */
 function networkMerits([run]) {
   const isMerit = ({ figure, equals }) => equals === undefined && !figure.includes("inventory.");
-  const bounded = expectationsOf(run).filter(isMerit).map(({ figure }) => figure.replace(/^network\./, ""));
+  const bounded = expectationsOf(run).filter(isMerit).map(({ figure }) => positioned(figure.replace(/^network\./, ""), run));
   const { traffic } = run.result.network;
   const own = OWN_MEASURES.flatMap((name) => traffic.map((_, entry) => `traffic.${entry}.${name}`));
-  return [...bounded, ...own, "message_latency_ps.p99"].map((name) => `network.${name}`);
+  return [...bounded, ...own, "message_latency_ps.p99", "completion_time_ps"].map((name) => `network.${name}`);
 }
 
 function costCard(runs) {
@@ -38,8 +38,8 @@ function costCard(runs) {
     const margin = 0.05 * greatest(amounts);
     const scale = { range: [least(amounts) - margin, greatest(amounts) + margin], tickformat: ",~f" };
     const xaxis = axis(cost === "price" ? "price" : "power", { ...scale, ticksuffix: cost === "watts" ? " W" : "" });
-    draw(box, dots, { xaxis, yaxis: axis(plain(name), { ticksuffix }) });
+    draw(box, dots, { xaxis, yaxis: axis(plain(figureName(name, costed[0])), { ticksuffix }) });
   };
-  const controls = [menu("result", names, merit, pick("name")), choice(costs, pick("cost"))];
+  const controls = [figureMenu(names, merit, costed[0], pick("name")), choice(costs, pick("cost"))];
   return card({ title: "What it costs", caption: doubtsNote(runs), controls, wide: true }, box);
 }

@@ -84,10 +84,10 @@ const networkView = {
 
   merits: networkMerits,
 
-  comparison(runs) {
+  comparison(runs, hasAnswer) {
     const busy = runs.filter(hasTraffic);
     const ranked = busy.filter(succeeded);
     const charts = ranked.length > 0 && [loadCards(busy), overlayCards(ranked)];
-    return [jobCards(ranked, true), costCard(runs), inventoriesCard(runs), charts, resultsCard(runs)];
+    return [jobCards(ranked, true), !hasAnswer && costCard(runs), inventoriesCard(runs), charts, resultsCard(runs)];
   },
 };

@@ -14,13 +14,13 @@ use std::{fs, thread};
 
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{Error, build_hash};
-use warpsim_run_folder::{LOCK, Publication, write_atomically};
+use warpsim_run_folder::{LOCK, Publication, is_written, write_atomically};
 use warpsim_runtime::{Job, start_thread};
 use warpsim_store::{entries_of, own};
 
 use super::protocol::{BEAT, Ending, Files, Order, Report};
 use crate::child::{ChildRun, Run};
-use crate::directory::{self, PARTIAL};
+use crate::directory::{self, ESTIMATE, PARTIAL};
 use crate::failure::{Failure, While};
 use crate::launch::{decode, encode};
 use crate::run_names::is_name_of_a_run;
@@ -172,6 +172,10 @@ impl Agent {
                 _ = fs::remove_dir_all(&folder);
                 Ending::Failed(format!("its files can't be read: {error}"))
             })
+        } else if let (Ok(true), Ok(estimate)) =
+            (is_written(&folder, ESTIMATE), own::read_to_string(&folder.join(ESTIMATE)))
+        {
+            Ending::Estimated(estimate)
         } else {
             match (run.failure(), own::read_to_string(&folder.join(PARTIAL))) {
                 (Some(why), _) => Ending::Failed(why),

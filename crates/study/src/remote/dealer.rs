@@ -150,7 +150,7 @@ impl Dealer {
         let room = |link: &SharedLink| {
             let link = link.lock();
             let scheduler = link.scheduler.as_ref()?;
-            Some(scheduler.fit(point.useful_workers, point.footprint, 1, &[])?.times_in(scheduler.all).max(1))
+            Some(scheduler.fit(point, 1, &[])?.times_in(scheduler.all).max(1))
         };
         self.hosts.links.iter().filter_map(room).sum()
     }
@@ -190,7 +190,7 @@ impl Dealer {
             let scheduler =
                 link.scheduler.as_ref().filter(|_| failures.is_none_or(|it| !it.hosts.contains(&host)))?;
             let taken = Vec::from_iter(link.runs.values().map(|run| run.resources));
-            let resources = scheduler.fit(point.useful_workers, point.footprint, share, &taken)?;
+            let resources = scheduler.fit(point, share, &taken)?;
             let free = scheduler.all.cores.saturating_sub(taken.iter().map(|it| it.cores).sum());
             Some(((link.folders.contains(&name), !link.is_suspect, free), host, resources))
         };
@@ -326,7 +326,7 @@ impl Run for RemoteRun {
     fn setback(&mut self) -> Option<Setback> {
         let dealt = self.hosts.links[self.host].lock().runs.remove(&self.name);
         match dealt?.ending? {
-            Ending::Published => {
+            Ending::Published | Ending::Estimated(_) => {
                 self.hosts.discard(&self.name);
                 None
             }

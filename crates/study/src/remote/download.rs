@@ -7,7 +7,7 @@ use std::path::Path;
 use warpsim_run_folder::{Publication, PublicationWriter};
 
 use super::protocol::Ending;
-use crate::directory::{self, LOG_HEADING, PARTIAL};
+use crate::directory::{self, ESTIMATE, LOG_HEADING, PARTIAL};
 use crate::failure::{Failure, While};
 
 /// The files that are arriving, or why they can't be written.
@@ -42,6 +42,7 @@ impl Download {
                 .and_then(PublicationWriter::finish)
                 .while_(&doing),
             Ending::Reached(partial) => directory::publish_for_run(folder, PARTIAL, partial),
+            Ending::Estimated(estimate) => directory::publish_for_run(folder, ESTIMATE, estimate),
             Ending::Stopped | Ending::Failed(_) => Ok(()),
         }
     }

@@ -317,7 +317,7 @@ impl Reader {
         let written = std::mem::take(&mut self.download).finish(folder, log, &ending);
         let ending = written.map_or_else(|failure| Ending::Failed(failure.to_string()), |()| ending);
         let Some(mut link) = self.link() else { return };
-        if matches!(ending, Ending::Published | Ending::Reached(_)) {
+        if matches!(ending, Ending::Published | Ending::Reached(_) | Ending::Estimated(_)) {
             link.note_success();
         }
         if let Some(run) = link.runs.get_mut(name) {

@@ -69,6 +69,8 @@ pub(super) enum Ending {
     Published,
     /// It has reached `--until`, and this is its `partial.json`.
     Reached(String),
+    /// This is its `estimate.json`.
+    Estimated(String),
     /// A signal has stopped it.
     Stopped,
     Failed(String),

@@ -1,5 +1,6 @@
 //! Sweeps, signals and Slurm, through the command line and on real processes.
 
+mod choosing;
 #[path = "../deadline/mod.rs"]
 mod deadline;
 mod hosts;

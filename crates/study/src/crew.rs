@@ -1,0 +1,230 @@
+//! Getting a plan's runs done, on this machine or on hosts.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ffi::OsString;
+use std::thread;
+
+use warpsim_run_folder::Lock;
+
+use crate::arguments::Fidelity;
+use crate::beginnings::Beginnings;
+use crate::child::{ChildRun, Run, Setback, TICK, folder_flag};
+use crate::failure::{Failure, While};
+use crate::flags::Flags;
+use crate::launch::Fleet;
+use crate::plan::Plan;
+use crate::point::Point;
+use crate::preemption::StopSignals;
+use crate::progress::Progress;
+use crate::remote::{Dealer, Limits};
+use crate::scenario::ModelKind;
+use crate::scheduler::{self, Resources, Scheduler};
+use crate::status::{self, Status};
+use crate::{display, slurm};
+
+/// The machines of a sweep. They serve its estimates, and then its finalists.
+pub(super) struct Crew<'a> {
+    flags: &'a Flags,
+    signals: &'a StopSignals,
+    scheduler: Scheduler,
+    /// The hosts, until a run needs them.
+    fleet: Option<Fleet>,
+    dealer: Option<Dealer>,
+    /// For packets.
+    run_flags: Vec<OsString>,
+}
+
+/// Why a plan's runs were broken off.
+pub(super) enum Halt {
+    NoHosts(Failure),
+    Other(Failure),
+}
+
+impl<'a> Crew<'a> {
+    pub fn new(
+        flags: &'a Flags,
+        run_flags: Vec<OsString>,
+        fleet: Option<Fleet>,
+        signals: &'a StopSignals,
+    ) -> Self {
+        let all = Resources {
+            cores: flags.workers.map_or_else(scheduler::cores, usize::from),
+            memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
+        };
+        let workers_per_run = flags.workers_per_run.map(usize::from);
+        let scheduler = Scheduler { all, workers_per_run, tasks: slurm::count_tasks().max(1) };
+        Self { flags, signals, scheduler, fleet, dealer: None, run_flags }
+    }
+
+    /// Those of hosts are known once they have answered.
+    pub fn cores(&self) -> Option<usize> {
+        let own = self.fleet.is_none().then_some(self.scheduler.all.cores);
+        self.dealer.as_ref().map(Dealer::cores).or(own)
+    }
+
+    /// Returns how many runs were this process's to do, and are not over. With the `models`, runs may share their beginnings.
+    pub fn run(&mut self, plan: &Plan, models: Option<&[ModelKind]>) -> Result<usize, Halt> {
+        let (flags, signals) = (self.flags, self.signals);
+        let is_open =
+            |&index: &usize| !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final();
+        let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
+        // A large run that started last would leave most cores idle.
+        waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
+        if let Some(fleet) = self.fleet.take_if(|_| !waiting.is_empty()) {
+            let (cores, workers_per_run) = (flags.workers.map(usize::from), self.scheduler.workers_per_run);
+            let limits = Limits { cores, memory: flags.total_memory, workers_per_run };
+            self.dealer =
+                Some(Dealer::connect(fleet, &plan.out, limits, true, signals).map_err(Halt::Other)?);
+        }
+        let (is_estimated, cores) =
+            (plan.fidelity == Fidelity::Flow, self.cores().unwrap_or(self.scheduler.all.cores));
+        let mut sweep = Sweep {
+            plan,
+            beginnings: match models.filter(|_| !is_estimated) {
+                Some(models) => Beginnings::find(plan, &waiting, models),
+                None => Beginnings::none(plan),
+            },
+            scheduler: &self.scheduler,
+            dealer: self.dealer.as_ref(),
+            run_flags: if is_estimated { vec!["--fidelity=flow".into()] } else { self.run_flags.clone() },
+            progress: Progress::new(plan, flags.json, plan.points.len() - waiting.len(), cores),
+            waiting: waiting.into(),
+            taken: Vec::new(),
+            awaits_others: is_estimated && flags.choice.refine.is_some(),
+            running: Vec::new(),
+            abandoned: 0,
+            is_preempted: false,
+        };
+        sweep.beginnings.compute(sweep.scheduler, &sweep.run_flags, signals, &sweep.progress);
+        while !signals.is_urgent() && sweep.step(signals)? {
+            thread::park_timeout(TICK);
+        }
+        let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
+        sweep.beginnings.remove_used();
+        Ok(left)
+    }
+}
+
+struct Sweep<'a> {
+    plan: &'a Plan,
+    beginnings: Beginnings<'a>,
+    scheduler: &'a Scheduler,
+    /// With `--hosts`, it has all the runs.
+    dealer: Option<&'a Dealer>,
+    run_flags: Vec<OsString>,
+    progress: Progress<'a>,
+    /// Places in the plan.
+    waiting: VecDeque<usize>,
+    /// Those that another process had when their turn came.
+    taken: Vec<usize>,
+    /// Whether it must see those end, since the finalists follow from them.
+    awaits_others: bool,
+    /// Each run under way, with the locked file that keeps other processes from starting it.
+    running: Vec<(Box<dyn Run>, Lock)>,
+    /// How many runs this process has given up, because of a signal.
+    abandoned: usize,
+    is_preempted: bool,
+}
+
+impl Sweep<'_> {
+    /// Returns whether any run goes on, or is still to start.
+    fn step(&mut self, signals: &StopSignals) -> Result<bool, Halt> {
+        if signals.strongest().is_some() {
+            self.preempt();
+        }
+        self.reap();
+        warpsim_run_folder::known_loss().while_("sweeping").map_err(Halt::Other)?;
+        self.dealer.map_or(Ok(()), Dealer::require_hosts).map_err(Halt::NoHosts)?;
+        self.fill();
+        if self.running.is_empty() && self.waiting.is_empty() && self.abandoned == 0 && !self.is_preempted {
+            // A process that has died or been stopped meanwhile has left its runs to whoever is last.
+            let is_open = |&index: &usize| {
+                matches!(Status::of(&self.plan.path(&self.plan.points[index])), Status::Unfinished)
+            };
+            self.waiting = self.taken.drain(..).filter(is_open).collect();
+            self.fill();
+        }
+        self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| &**run)), self.waiting.len());
+        let is_waiting =
+            self.awaits_others && !self.taken.is_empty() && self.abandoned == 0 && !self.is_preempted;
+        Ok(!self.running.is_empty() || !self.waiting.is_empty() || is_waiting)
+    }
+
+    fn reap(&mut self) {
+        for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
+            let (index, plan) = (run.index(), self.plan);
+            match run.setback() {
+                Some(Setback::Failed(why)) => self.close(&plan.points[index], Some(why)),
+                None => self.close(&plan.points[index], None),
+                Some(_) if self.is_preempted => self.close(&plan.points[index], None),
+                Some(Setback::HostFailed) => self.waiting.push_front(index),
+            }
+        }
+    }
+
+    fn awaits_a_host(&self, index: usize) -> bool {
+        self.dealer.as_ref().is_some_and(|dealer| dealer.awaits_a_host(&self.plan.points[index]))
+    }
+
+    /// Starts runs for as long as there is room.
+    fn fill(&mut self) {
+        while let Some(place) = self.waiting.iter().position(|&index| !self.awaits_a_host(index)) {
+            let index = self.waiting[place];
+            let (point, waiting) = (&self.plan.points[index], self.waiting.len());
+            let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
+            let resources = match self.dealer {
+                Some(_) => booked.as_ref().map(Run::resources),
+                None => {
+                    let taken = Vec::from_iter(self.running.iter().map(|(run, _)| run.resources()));
+                    self.scheduler.fit(point, waiting, &taken)
+                }
+            };
+            let Some(resources) = resources else { break };
+            self.waiting.remove(place);
+            let folder = self.plan.path(point);
+            let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
+            let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
+            self.taken.extend(claim.is_none().then_some(index));
+            let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
+            self.progress.started(point, resources.cores, booked.as_ref().map(|run| run.host));
+            let from = self.beginnings.of_run(index).map(|parent| folder_flag("--from", parent));
+            let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from));
+            let started = match booked {
+                Some(run) => run.start(point, &folder, &flags).map(|()| Box::new(run) as Box<dyn Run>),
+                None => {
+                    ChildRun::start(index, point, &folder, resources, &flags).map(|run| Box::new(run) as _)
+                }
+            };
+            match started {
+                Ok(run) => self.running.push((run, claim)),
+                Err(failure) => self.close(point, Some(failure.to_string())),
+            }
+        }
+    }
+
+    /// Leaves a run for the next command, since its folder can't be written. The others may yet have room.
+    fn leave(&mut self, failure: &Failure) {
+        display::warn(&format!("A run is left undone: {failure}"));
+        self.abandoned += 1;
+    }
+
+    fn close(&mut self, point: &Point, failure: Option<String>) {
+        let folder = self.plan.path(point);
+        match failure {
+            _ if Status::of(&folder).is_final() => {}
+            Some(why) => status::record_failure(&folder, &why).unwrap_or_else(|failure| self.leave(&failure)),
+            None => self.abandoned += 1,
+        }
+        self.progress.ended(point);
+    }
+
+    /// Starts no more runs, and has the others stop at a checkpoint.
+    fn preempt(&mut self) {
+        if !std::mem::replace(&mut self.is_preempted, true) {
+            self.progress.stopping();
+            self.abandoned += self.waiting.drain(..).count();
+            self.running.iter_mut().for_each(|(run, _)| run.preempt());
+        }
+    }
+}
