@@ -74,8 +74,8 @@ pub fn check_expectations(view: View) -> Result<(), Invalid> {
     let entries = view.traffic.iter().map(|_| Progress::default()).collect();
     let blank = of(view, Screening::default(), Ending { entries, hangs: false, warnings: Vec::new() }).json;
     let is_absent = |figure: &str| {
-        let path = figure.strip_prefix("network.").unwrap_or(figure).replace('.', "/");
-        blank["network"].pointer(&format!("/{path}")).is_none()
+        let mut steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
+        steps.try_fold(&blank["network"], warpsim_model::expectation::part_of).is_none()
     };
     let Some((number, figure)) = figures.find(|(_, figure)| is_absent(figure)) else { return Ok(()) };
     let problem = format!("a flow estimate has no packets or queues, and so no `{figure}`");
