@@ -6,15 +6,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use miette::miette;
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use crate::arguments::Fidelity;
 use crate::choice::filter::{self, Inventory};
 use crate::failure::Failure;
 use crate::flags::Flags;
 use crate::inputs::Inputs;
-use crate::plan::Plan;
+use crate::plan::{Plan, Skipped};
 use crate::point::{self, Point};
 use crate::scenario::{Finding, ModelKind, Scenario, Source};
 use crate::status::OUT_OF_MEMORY;
@@ -22,15 +21,6 @@ use crate::{display, scheduler, validation};
 
 /// As much as the main thread has.
 pub(crate) const STACK: usize = 8 << 20;
-
-/// A combination that is not run.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Skipped {
-    pub values: Map<String, Value>,
-    /// Many may have the same.
-    pub why: String,
-    pub reason: String,
-}
 
 /// A valid combination.
 pub(crate) struct Candidate {

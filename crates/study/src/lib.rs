@@ -16,6 +16,7 @@ mod candidates;
 mod capacity;
 mod child;
 mod choice;
+mod columns;
 #[cfg(feature = "network")]
 mod conditions;
 mod crew;
@@ -26,6 +27,7 @@ mod goal;
 mod inputs;
 mod overview;
 mod plan;
+mod planning;
 mod point;
 #[cfg(feature = "network")]
 mod probe;
@@ -48,11 +50,11 @@ mod validation;
 mod waits;
 
 use choice::dry_run;
-use choice::finalists::{self, Finalists};
+use choice::finalists;
 use crew::{Crew, Halt};
 pub use flags::Flags;
 use miette::miette;
-use plan::Plan;
+use plan::{Finalists, Plan};
 use status::Status;
 use table::Table;
 use warpsim_command::{
@@ -69,7 +71,7 @@ use crate::upgrade::MODELS_MAY_DIFFER;
 
 pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let (fleet, choice) = (flags.hosts.fleet()?, &flags.choice);
-    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?);
+    let ((run_flags, may_share), plan) = (flags.run_flags()?, planning::plan(flags, models)?);
     let sample = choice.refine.map(|_| finalists::sample(&plan, choice, models)).transpose()?;
     if choice.dry_run {
         let cores = fleet.is_none().then(|| flags.workers.map_or_else(scheduler::cores, usize::from));

@@ -5,6 +5,7 @@ use std::num::NonZero;
 
 use serde_json::Value;
 
+use super::columns::{align, headed};
 use super::plan::{Plan, SEED};
 use super::status::{DONE, OUT_OF_MEMORY, Status, UNMET};
 use super::summary::INTERVAL;
@@ -132,10 +133,6 @@ fn texts(table: &Table, name: &str) -> Vec<String> {
     headed(name, table.column(name).map(formats::text))
 }
 
-pub(super) fn headed(heading: &str, cells: impl Iterator<Item = String>) -> Vec<String> {
-    std::iter::once(heading.to_owned()).chain(cells).collect()
-}
-
 /// The column, with any intervals, unless it has nothing but zeros and gaps. `is_shown` is given a row's status.
 fn numbers(table: &Table, column: &Column, is_shown: fn(&Value) -> bool) -> Option<Vec<String>> {
     let &(heading, name, unit, decimals) = column;
@@ -148,15 +145,6 @@ fn numbers(table: &Table, column: &Column, is_shown: fn(&Value) -> bool) -> Opti
         value.map_or("-".into(), |number| show(number) + &interval.unwrap_or_default())
     });
     values.iter().flatten().any(|&number| number != 0.0).then(|| headed(heading, cells))
-}
-
-pub(super) fn align(columns: &[Vec<String>]) -> Vec<String> {
-    let mut lines = vec![String::new(); columns[0].len()];
-    for column in columns {
-        let width = column.iter().map(|cell| cell.chars().count()).max().unwrap_or(0);
-        lines.iter_mut().zip(column).for_each(|(line, cell)| *line += &format!("  {cell:>width$}"));
-    }
-    lines.iter().map(|line| line.trim_end().to_owned()).collect()
 }
 
 /// What makes some rows unfit to compare with the others, though their runs completed.

@@ -1,32 +1,26 @@
-//! A sweep's runs: every combination, validated, and the folder of each.
+//! A sweep's runs: the folder of each, and the file that lists them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 
 use miette::miette;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use warpsim_cluster::Error;
 use warpsim_run_folder::{RECEIPTS, REPORT, fence};
 use warpsim_store::{held, own};
 
-use super::axis::{Axis, MOST_RUNS, combinations};
-use super::designs::{self, Designs};
-use super::flags::Flags;
+use super::designs;
 use super::point::{self, Point, RUNS};
-use super::stored_sweep::StoredSweep;
-use super::validation;
 use crate::arguments::Fidelity;
-use crate::candidates::{self, Skipped};
-use crate::choice::finalists::Finalists;
 use crate::choice::merit::Merit;
 use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
 use crate::failure::{Failure, While};
 use crate::run_names::short_hash;
-use crate::scenario::stored::Values;
-use crate::scenario::{self, ModelKind, Scenario, Source};
+use crate::scenario::Source;
 use crate::status::is_estimate;
 
 pub(super) const SEED: &str = "seed";
@@ -55,75 +49,50 @@ pub(super) struct Plan {
     pub is_stored: bool,
 }
 
+/// A combination that is not run.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Skipped {
+    pub values: Map<String, Value>,
+    /// Many may have the same.
+    pub why: String,
+    pub reason: String,
+}
+
+/// The finalists' runs. The three lists are in one order.
+pub(crate) struct Finalists {
+    /// Those that they come from, as places in the sweep's plan.
+    pub screened: Vec<usize>,
+    pub estimates: Plan,
+    pub packets: Plan,
+    /// Those of `--refine-set`.
+    pub overrides: Vec<String>,
+}
+
+impl Finalists {
+    pub fn none(plan: &Plan, overrides: Vec<String>) -> Self {
+        let [estimates, packets] = [Fidelity::Flow, Fidelity::Packet].map(|fidelity| plan.beside(fidelity));
+        Self { screened: Vec::new(), estimates, packets, overrides }
+    }
+
+    pub fn add(&mut self, screened: usize, [estimate, packets]: [Point; 2]) {
+        self.screened.push(screened);
+        self.estimates.points.push(estimate);
+        self.packets.points.push(packets);
+    }
+
+    /// As `sweep.json` lists them.
+    pub fn manifest(&self) -> Value {
+        let runs = self.screened.iter().zip(&self.estimates.points).zip(&self.packets.points);
+        let entry = |((run, estimate), packets): ((&usize, &Point), &Point)| {
+            let mut entry = self.packets.entry(packets);
+            (entry["run"], entry["estimate"]) = (json!(run), json!(estimate.folder.to_string_lossy()));
+            entry
+        };
+        runs.map(entry).collect()
+    }
+}
+
 impl Plan {
-    /// Validates every combination. It writes nothing.
-    pub fn new(flags: &Flags, models: &[ModelKind]) -> Result<Self, Failure> {
-        let refuse = |why: String| Err(Failure::BadInput(miette!("{why}")));
-        let designs = flags.designs.as_deref().map(Designs::read).transpose()?.unwrap_or_default();
-        let mut axes = Vec::from_iter(designs.axis().into_iter().chain(flags.axes.iter().cloned()));
-        let mut taken = BTreeSet::from_iter(flags.source.overrides.iter().map(|set| &set.key));
-        if let Some(key) = axes.iter().map(|axis| &axis.key).find(|key| !taken.insert(key)) {
-            return refuse(format!("{key} is varied, and is also given in another --vary or --set"));
-        }
-        if let Some(seeds) = flags.seeds {
-            if axes.iter().any(|axis| axis.key == SEED) {
-                return refuse("seed is varied, and is also given by --seeds".into());
-            }
-            let values = (i128::from(scenario::seed(&flags.source)?)..).take(seeds.into());
-            axes.push(Axis { key: SEED.into(), values: values.map(|seed| seed.to_string()).collect() });
-        }
-        if axes.iter().fold(1, |count, axis| axis.values.len().saturating_mul(count)) > MOST_RUNS {
-            return refuse(format!("that is more than {MOST_RUNS} combinations"));
-        }
-
-        let keys = Vec::from_iter(axes.iter().map(|axis| axis.key.clone()));
-        flags.choice.validate(&keys)?;
-        let mut plan = Self {
-            seeds: flags.seeds,
-            has_designs: flags.designs.is_some(),
-            fidelity: flags.choice.fidelity,
-            merit: flags.choice.merit(),
-            ..Self::empty(&flags.source, flags.out(), keys)
-        };
-        let source_of = |values: &[String]| {
-            let varied =
-                axes.iter().zip(values).flat_map(|(axis, value)| designs.overrides(&axis.key, value));
-            flags.source.with(varied)
-        };
-        // This release may refuse what another has run.
-        if let Some(sweep) = StoredSweep::find(&plan.out).filter(|_| flags.choice.filters.is_empty()) {
-            let mut stored = sweep.runs(&flags.source, models);
-            let points = combinations(&axes).into_iter().map(|values| {
-                let source = source_of(&values);
-                let folder = stored.remove(&Values::of_source(&source, models)?)?;
-                Some(Point::stored(source, &plan.keys, values, folder))
-            });
-            plan.points = Option::from_iter(points).unwrap_or_default();
-            if !plan.points.is_empty() && sweep.is_all_of(&plan.manifest(), &plan.points) {
-                return Ok(Self { is_stored: true, ..plan });
-            }
-            plan.points.clear();
-        }
-        candidates::admit(&mut plan, &combinations(&axes), source_of, flags, models)?;
-        plan.settle_folders()?;
-        plan.require_merit(models)?;
-        validation::print_warnings(&plan.points);
-        Ok(plan)
-    }
-
-    /// Refuses a `--by` that the results of its first and last runs will lack.
-    fn require_merit(&self, models: &[ModelKind]) -> Result<(), Failure> {
-        let Some(merit @ Merit::Named(_)) = &self.merit else { return Ok(()) };
-        let blank = |point: &Point| Scenario::of_job(point.job.clone(), models).ok()?.overview.blank_result();
-        let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine();
-        match Vec::from_iter(
-            [self.points.first(), self.points.last()].into_iter().filter_map(|it| blank(it?)),
-        ) {
-            blanks if blanks.is_empty() || blanks.iter().any(is_in) => Ok(()),
-            blanks => Err(merit.missing_from(&blanks[0])),
-        }
-    }
-
     /// Gives each run the folder that it has had before, if any. It refuses two runs that would share one.
     pub fn settle_folders(&mut self) -> Result<(), Failure> {
         let (mut earlier, mut labels) = (self.earlier_folders(), HashMap::new());

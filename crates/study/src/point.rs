@@ -10,7 +10,6 @@ use warpsim_model::{Bytes, Screening};
 use warpsim_runtime::Job;
 
 use super::inputs::Inputs;
-use super::scheduler::useful_workers;
 use crate::arguments::Fidelity;
 use crate::failure::Failure;
 use crate::run_names::short_hash;
@@ -19,6 +18,8 @@ use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
 use crate::{claim, directory, display};
 
 pub(super) const RUNS: &str = "runs";
+/// With fewer LPs than this for each, workers mostly wait for each other.
+const LPS_FOR_A_WORKER: usize = 256;
 const LONGEST_NAME: usize = 80;
 /// An estimate has no packets, and needs about this many times less memory.
 const LIGHTER_AS_FLOWS: u64 = 4;
@@ -171,6 +172,11 @@ pub(super) fn sample<T>(all: &[T], count: usize) -> impl Iterator<Item = &T> {
         }
     };
     Vec::from_iter((0..count.min(all.len())).map(place)).into_iter().map(|place| &all[place])
+}
+
+/// How many workers a model of so many LPs can keep busy. Each needs one of its `segments` at least.
+pub(super) fn useful_workers(lps: usize, segments: usize) -> usize {
+    segments.min(lps / LPS_FOR_A_WORKER)
 }
 
 /// The subfolder that has a sweep's runs of one tier.

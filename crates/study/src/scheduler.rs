@@ -9,8 +9,6 @@ use warpsim_model::Bytes;
 use crate::arguments::Fidelity;
 use crate::point::Point;
 
-/// With fewer LPs than this for each, workers mostly wait for each other.
-const LPS_FOR_A_WORKER: usize = 256;
 /// What a process needs, whatever its model.
 const PROCESS: Bytes = Bytes(32 << 20);
 
@@ -65,11 +63,6 @@ impl Scheduler {
     }
 }
 
-/// How many workers a model of so many LPs can keep busy. Each needs one of its `segments` at least.
-pub(super) fn useful_workers(lps: usize, segments: usize) -> usize {
-    segments.min(lps / LPS_FOR_A_WORKER)
-}
-
 /// The machine's cores, or a job's if those are fewer.
 pub(super) fn cores() -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -85,6 +78,7 @@ pub(super) fn free_memory() -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::point::useful_workers;
 
     /// The workers of the runs that start at once, on 32 cores and 64 GiB.
     fn first_wave(runs: usize, lps: usize, gibibytes: u64) -> Vec<usize> {

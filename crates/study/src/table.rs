@@ -11,6 +11,7 @@ use super::point::Point;
 use super::status::{Status, UNMET, is_estimate};
 use super::summary::{Row, summarise};
 use crate::choice::ranking::{self, Ranking};
+use crate::choice::refinement;
 use crate::directory;
 use crate::outcome::Warning;
 use crate::publish::MODEL_VERSION;
@@ -46,8 +47,19 @@ impl Table {
         let (mut rows, statuses): (Vec<_>, Vec<_>) = plan.points.iter().map(read).unzip();
         let (mut ranking, mut refined) = (Ranking::new(plan, &statuses), Vec::new());
         if let Some(ranking) = &mut ranking {
-            refined
-                .extend(plan.finalists.iter().flat_map(|finalists| finalists.read(plan, ranking, &mut rows)));
+            if let Some(chosen) = &plan.finalists {
+                let [estimates, packets] = [&chosen.estimates, &chosen.packets].map(Self::read);
+                refinement::add(
+                    (plan, chosen),
+                    &estimates.statuses,
+                    (&packets.statuses, &packets.rows),
+                    ranking,
+                    &mut rows,
+                );
+                refined = packets.statuses;
+                // Otherwise they are rows of this table.
+                refined.extend(estimates.statuses.into_iter().filter(|_| !chosen.overrides.is_empty()));
+            }
             ranking.mark(&mut rows);
             ranking.findings = ranking.conclusions();
         }

@@ -2,10 +2,9 @@
 
 use warpsim_command::figures;
 
-use super::finalists::{Finalist, Refinement};
 use super::merit::in_words;
-use super::ranking::{Design, Ranking, TOO_CLOSE};
-use crate::overview::{align, headed};
+use super::ranking::{Design, Finalist, Ranking, Refinement, TOO_CLOSE};
+use crate::columns::{align, headed};
 
 /// Of more designs than this, only the best and the front are listed.
 pub(crate) const MOST_LISTED: usize = 40;

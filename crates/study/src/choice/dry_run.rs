@@ -5,13 +5,12 @@ use warpsim_command::figures;
 use warpsim_command::forecast::{SLOW_RUN, roughly};
 
 use super::answer::with;
-use super::finalists::Finalists;
 use super::timing::{Timing, time_estimates};
 use crate::arguments::Fidelity;
+use crate::columns::{align, headed};
 use crate::display::print;
 use crate::flags::Flags;
-use crate::overview::{align, headed};
-use crate::plan::Plan;
+use crate::plan::{Finalists, Plan};
 use crate::point::Point;
 use crate::scenario::ModelKind;
 use crate::status::Status;

@@ -5,7 +5,7 @@
 //! | `filter` | `--where` |
 //! | `merit` | `--by` |
 //! | `ranking` | the designs in order, and the Pareto front |
-//! | `finalists` | `--refine` |
+//! | `finalists`, `refinement` | `--refine` |
 //! | `answer` | all that in words |
 //! | `dry_run`, `timing` | `--dry-run` |
 
@@ -15,6 +15,7 @@ pub(crate) mod filter;
 pub(crate) mod finalists;
 pub(crate) mod merit;
 pub(crate) mod ranking;
+pub(crate) mod refinement;
 mod timing;
 
 use std::num::NonZeroUsize;

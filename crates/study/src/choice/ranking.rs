@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use super::finalists::Refinement;
 use super::merit::{self, Merit};
 use crate::arguments::Fidelity;
 use crate::plan::Plan;
@@ -53,6 +52,34 @@ pub(crate) struct Design {
     pub pareto: Option<bool>,
     /// Whether it is neither the best nor a finalist, and may yet beat those.
     pub too_close: bool,
+}
+
+/// What the finalists have shown.
+#[derive(Serialize)]
+pub(crate) struct Refinement {
+    pub overrides: Vec<String>,
+    /// In the order of their first estimates.
+    pub finalists: Vec<Finalist>,
+    /// Whether the packets put them in another. It is known once all have ended.
+    pub order_changed: Option<bool>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Finalist {
+    pub label: String,
+    pub values: Map<String, Value>,
+    pub price: Option<f64>,
+    /// The estimate that it was picked by.
+    pub screened: f64,
+    /// The estimate of what was run as packets.
+    pub estimate: Option<f64>,
+    pub packets: Option<f64>,
+    /// Of the estimate, as a share of the packets' figure.
+    pub error: Option<f64>,
+    /// Among the finalists, by their packets. One that misses an expectation has none.
+    pub rank: Option<usize>,
+    pub status: String,
+    pub folder: PathBuf,
 }
 
 /// A run's result, unless no buyer would choose by it.
