@@ -12,3 +12,14 @@ pub(super) fn align(columns: &[Vec<String>]) -> Vec<String> {
     }
     lines.iter().map(|line| line.trim_end().to_owned()).collect()
 }
+
+/// Each key's last word, with any positions after it, if that tells it from the others.
+pub(super) fn short_keys(keys: &[String]) -> Vec<String> {
+    let last_word = |key: &String| {
+        let name = key.trim_end_matches(|letter: char| letter == '.' || letter.is_ascii_digit());
+        key[name.rfind('.').map_or(0, |dot| dot + 1)..].to_owned()
+    };
+    let words = Vec::from_iter(keys.iter().map(last_word));
+    let is_clear = |word: &String| word != "kind" && words.iter().filter(|other| *other == word).count() == 1;
+    words.iter().zip(keys).map(|(word, key)| if is_clear(word) { word } else { key }.clone()).collect()
+}

@@ -12,6 +12,7 @@ use warpsim_cluster::Error;
 use warpsim_run_folder::{RECEIPTS, REPORT, fence};
 use warpsim_store::{held, own};
 
+use super::columns::short_keys;
 use super::designs;
 use super::point::{self, Point, RUNS};
 use crate::arguments::Fidelity;
@@ -152,7 +153,8 @@ impl Plan {
     /// The label and the values that a run has with those.
     pub fn design_of(&self, run: usize) -> (String, Map<String, Value>) {
         let (keys, values) = (self.design_keys(), &self.points[run].values);
-        let label = if keys.is_empty() { self.scenario.clone() } else { point::label(keys, values) };
+        let label =
+            if keys.is_empty() { self.scenario.clone() } else { point::label(&short_keys(keys), values) };
         (label, point::by_key(keys, values))
     }
 

@@ -1,10 +1,11 @@
 //! A ranking for people: the best designs, the finalists, and what follows from them.
 
+use serde_json::{Map, Value};
 use warpsim_command::figures;
 
 use super::merit::in_words;
 use super::ranking::{Design, Finalist, Ranking, Refinement, TOO_CLOSE};
-use crate::columns::{align, headed};
+use crate::columns::{align, headed, short_keys};
 
 /// Of more designs than this, only the best and the front are listed.
 pub(crate) const MOST_LISTED: usize = 40;
@@ -50,12 +51,12 @@ impl Ranking {
             };
             note = Some(format!("  These are the best {BEST_LISTED} of {count} designs{front}."));
         }
-        let Some(first) = listed.first() else { return Vec::new() };
+        if listed.is_empty() {
+            return Vec::new();
+        }
         let column = |heading: &str, cell: &dyn Fn(&Design) -> Option<String>| column(heading, &listed, cell);
         let mut columns = Vec::from_iter(column("rank", &|design| Some(design.rank?.to_string())));
-        columns.extend(
-            first.values.keys().flat_map(|key| column(key, &|it| Some(it.values[key].as_str()?.into()))),
-        );
+        columns.extend(keys(&listed, |design| &design.values));
         columns.extend(column(&in_words(&self.figure), &|design| Some(self.show(design.value))));
         columns.extend(column("price", &|design| design.price.map(price)));
         columns.extend(column("pareto", &|design| Some(if design.pareto? { "*" } else { "" }.into())));
@@ -64,12 +65,12 @@ impl Ranking {
 
     fn table_of_finalists(&self, Refinement { overrides, finalists, .. }: &Refinement) -> Vec<String> {
         let listed = Vec::from_iter(finalists);
-        let Some(first) = listed.first() else { return Vec::new() };
+        if listed.is_empty() {
+            return Vec::new();
+        }
         let column =
             |heading: &str, cell: &dyn Fn(&Finalist) -> Option<String>| column(heading, &listed, cell);
-        let mut columns = Vec::from_iter(
-            first.values.keys().flat_map(|key| column(key, &|it| Some(it.values[key].as_str()?.into()))),
-        );
+        let mut columns = keys(&listed, |finalist| &finalist.values);
         columns.extend(column("status", &|it| Some(it.status.clone())));
         columns.extend(column("estimate", &|it| Some(self.about(it.estimate?))));
         columns.extend(column("packets", &|it| Some(self.exactly(it.packets?))));
@@ -115,7 +116,11 @@ impl Ranking {
                 let (value, at) = (self.show(best.value), at(best.price));
                 let (what, tier) =
                     if self.is_of_estimates { ("estimate", " (flow estimate)") } else { ("design", "") };
-                said.push(format!("The best {what} is {}: its {figure} is {value}{tier}{at}.", best.label));
+                let yet = if self.is_whole { "" } else { " so far" };
+                said.push(format!(
+                    "The best {what}{yet} is {}: its {figure} is {value}{tier}{at}.",
+                    best.label
+                ));
             }
             (None, _) => {}
         }
@@ -165,4 +170,13 @@ fn column<T>(heading: &str, rows: &[&T], cell: &dyn Fn(&T) -> Option<String>) ->
     let cells = Vec::from_iter(rows.iter().map(|row| cell(row)));
     let has_any = cells.iter().any(Option::is_some);
     has_any.then(|| headed(heading, cells.into_iter().map(|cell| cell.unwrap_or("-".into()))))
+}
+
+/// A column for each key that is varied.
+fn keys<T>(rows: &[&T], values: fn(&T) -> &Map<String, Value>) -> Vec<Vec<String>> {
+    let keys = Vec::from_iter(rows.iter().take(1).flat_map(|row| values(row).keys().cloned()));
+    let of_key = |(key, heading): (&String, String)| {
+        column(&heading, rows, &|row| Some(values(row)[key].as_str()?.into()))
+    };
+    keys.iter().zip(short_keys(&keys)).filter_map(of_key).collect()
 }

@@ -7,7 +7,7 @@ use warpsim_command::forecast::{SLOW_RUN, roughly};
 use super::answer::with;
 use super::timing::{Timing, time_estimates};
 use crate::arguments::Fidelity;
-use crate::columns::{align, headed};
+use crate::columns::{align, headed, short_keys};
 use crate::display::print;
 use crate::flags::Flags;
 use crate::plan::{Finalists, Plan};
@@ -45,12 +45,12 @@ impl<'a> Forecast<'a> {
     }
 
     fn table(&self) -> Vec<String> {
-        let keys = self.plan.keys.iter().enumerate();
+        let keys = short_keys(&self.plan.keys).into_iter().enumerate();
         let cells = |cell: &dyn Fn(&Point) -> String| {
             Vec::from_iter(self.open.iter().map(|point| cell(point))).into_iter()
         };
         let mut columns =
-            Vec::from_iter(keys.map(|(axis, key)| headed(key, cells(&|point| point.values[axis].clone()))));
+            Vec::from_iter(keys.map(|(axis, key)| headed(&key, cells(&|point| point.values[axis].clone()))));
         if self.open.iter().any(|point| point.price.is_some()) {
             let price =
                 |point: &Point| point.price.map_or("-".into(), |price| figures::show("price", price, 4));

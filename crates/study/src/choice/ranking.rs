@@ -28,6 +28,8 @@ pub(crate) struct Ranking {
     pub designs: Vec<Design>,
     /// How many can't.
     pub unranked: usize,
+    /// Whether every run is over.
+    pub is_whole: bool,
     pub refinement: Option<Refinement>,
     /// All that, in a few sentences.
     pub findings: Vec<String>,
@@ -138,6 +140,7 @@ impl Ranking {
                     .unwrap_or_else(|| "Estimates can't rank these designs.".into())
             }),
             unranked: count - designs.len(),
+            is_whole: statuses.iter().all(Status::is_final),
             designs,
             refinement: None,
             findings: Vec::new(),
@@ -208,6 +211,7 @@ mod tests {
             no_winner: None,
             designs: designs.iter().map(design).collect(),
             unranked: 0,
+            is_whole: true,
             refinement: None,
             findings: Vec::new(),
         };

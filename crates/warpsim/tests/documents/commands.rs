@@ -30,6 +30,7 @@ const GUIDES: &[&str] = &[
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",
+    "docs/screening.md",
     "docs/sign-off.md",
     "docs/sweeps.md",
     "docs/what-if.md",
