@@ -11,10 +11,10 @@ use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_workload::traffic::job::outline::{Action, Outline, Stage};
 use warpsim_network::fluid::View;
 
+use crate::demand::{Demand, Load};
 use crate::doubts::Travel;
 use crate::fabric::{Fabric, Leg, Parcel};
 use crate::lines::Line;
-use crate::solver::{Demand, Load};
 
 pub struct Plan {
     /// The pauses before the first stage, and between two.
@@ -99,7 +99,7 @@ impl Planner {
                 rings,
                 hop: hop.0 as f64,
                 is_one_step: stage.steps.len() == 1,
-                share_of_wait: if stage.is_ring && rings > 1 { 0.5 } else { 1.0 },
+                share_of_wait: if rings > 1 { 0.5 } else { 1.0 },
                 used: Vec::new(),
                 used_in_step: Vec::new(),
                 sendings: Vec::new(),

@@ -24,7 +24,7 @@ impl<M: Model> Review<'_, M> {
     /// Measures the blocks, cuts them afresh if that is worth it, and deals them out. `gvt` is the host's own.
     pub fn run(mut self, gvt: Key) -> Result<(), Malformed> {
         let Closing { control, tasks, .. } = &mut self.round;
-        let is_in_window = control.plan.long_window.is_some();
+        let is_in_window = control.plan.mode.long_window().is_some();
         let postponed = control.balancer.postponed.take().filter(|_| !is_in_window);
         let mut planned = postponed.or_else(|| {
             control.balancer.review(gvt.time(), |task| {
@@ -124,10 +124,17 @@ impl<M: Model> Review<'_, M> {
     fn deal(self) {
         let Closing { control, mut tasks, .. } = self.round;
         let (dealt, mut counts) = (control.balancer.deal(), vec![0; self.pool.workers]);
-        dealt.iter().for_each(|&(worker, _)| counts[worker] += 1);
-        for &(worker, task) in &dealt {
-            tasks.get(task).block().quota = Quota::new(&self.pool.options, counts[worker]);
+        let owners = control.balancer.parts.iter().filter_map(|part| Some((part.worker, part.task?)));
+        owners.clone().for_each(|(worker, _)| counts[worker] += 1);
+        for (worker, task) in owners {
+            let (block, share) =
+                (tasks.get(task).block(), (worker, Quota::new(&self.pool.options, counts[worker])));
+            // Most blocks are in other cores' caches, where they should stay.
+            if (block.owner, block.quota) != share {
+                (block.owner, block.quota) = share;
+            }
         }
+        control.plan.overload = control.balancer.overload;
         // Links go first, so that the network works while the workers do.
         tasks.set_queues(self.pool.links.iter().copied().chain(dealt));
     }

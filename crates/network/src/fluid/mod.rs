@@ -55,6 +55,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// How many endpoints have lower numbers.
+    #[inline]
+    pub fn position(&self, endpoint: EndpointId) -> u32 {
+        self.placement.numbering.position(endpoint).expect("messages go between endpoints that exist")
+    }
+
     /// Whether it is a fat tree or a Clos, in which all the links that lead up from a group of switches are as good.
     pub fn is_tree(&self) -> bool {
         self.network.deadlock.is_topology_built_in
@@ -88,6 +94,11 @@ impl<'a> View<'a> {
             Some(nic) => (nic.protocol == Protocol::Uet).then_some(nic.window),
             None => self.network.transport.reliable.then(|| Bytes(self.network.window_of(source))),
         }
+    }
+
+    /// How long a sender waits before it sends a lost packet again.
+    pub fn timeout(&self) -> Time {
+        self.network.transport.retransmit_after
     }
 
     /// How long a lone packet of so many wire `bytes` takes over these links.

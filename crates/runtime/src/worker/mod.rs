@@ -7,7 +7,7 @@ pub(crate) mod waiting;
 use std::fmt::Debug;
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -23,9 +23,9 @@ use crate::metrics::memory_gauge::MemoryGauge;
 use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::metrics::timeline::{Steps, Timeline};
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
-use crate::pool::gateway::WorkerTransport;
 use crate::pool::{fork, seat};
-use crate::shared::{AddressSpace, Region, SharedHeap, Sleep};
+use crate::shared::{AddressSpace, Futex, Region, SharedHeap, Sleep};
+use crate::sockets::{Sockets, WorkerTransport};
 use crate::worker::waiting::Waiter;
 use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
 
@@ -49,6 +49,8 @@ type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 pub struct Template {
     host: UnixStream,
     config: WorkerConfig,
+    /// The socket of each channel to other hosts.
+    sockets: Vec<OwnedFd>,
 }
 
 impl Template {
@@ -59,7 +61,9 @@ impl Template {
         let config: WorkerConfig = control::read(&host)?;
         fork::die_with(config.host_pid)?;
         threads::confine_rayon()?;
-        Ok(Self { host, config })
+        let receive = |_| fork::receive_socket(&host)?.1.ok_or(rustix::io::Errno::MFILE.into());
+        let sockets = config.keys.iter().map(receive).collect::<io::Result<_>>()?;
+        Ok(Self { host, config, sockets })
     }
 
     /// The scenario to run.
@@ -71,15 +75,14 @@ impl Template {
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
         let (config, layout) = (&self.config, model.layout());
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
-        let region: &Region =
-            Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
+        let region: &Region = Box::leak(Box::new(Region::open(&config.region, seats)?));
         let is_roomy = config.options.memory >= ROOMY;
         let heap = SharedHeap::create(seats + 1, AddressSpace::All, is_roomy)?;
-        let layers = plan.has_peers().then(|| plan.owners.layers(model)).flatten();
-        let pool: &Pool<M> = heap.leak(seats, || {
-            Pool::with_layers((&layout, layers.as_ref()), plan, grid, &config.options, config.start)
-        })?;
-        drop((layout, layers));
+        let pool: &Pool<M> =
+            heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
+        drop(layout);
+        let sockets = self.sockets.into_iter().zip(config.keys.iter().copied());
+        let sockets: &Sockets = heap.leak(seats, || Sockets::new(grid.channels(plan.rank), sockets))?;
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
         let enter_arena = |arena, zone: Option<usize>| match zone.filter(|_| is_roomy) {
@@ -117,6 +120,7 @@ impl Template {
                     region,
                     me,
                     worker,
+                    transport: WorkerTransport::new(sockets, region, me),
                     waiter: Waiter::new(region, me, config.cores),
                     random: Random::new(std::process::id().into(), me as u64),
                     forked,
@@ -159,6 +163,7 @@ struct Seat<'a, M: Model> {
     region: &'a Region,
     me: usize,
     worker: Worker<'a, M>,
+    transport: WorkerTransport<'a>,
     waiter: Waiter<'a>,
     random: Random,
     /// When the workers were forked, and when the host is next told what this seat has done.
@@ -185,13 +190,12 @@ impl<M: Model> Seat<'_, M> {
         self.waiter.begin_shift();
         self.time.idle += self.stopwatch.lap();
         let shift_ends = (self.workers_in_seat() > 1).then(|| self.stopwatch.last() + seat::SHIFT);
-        let (mut transport, mut may_steal) =
-            (WorkerTransport { region: self.region, worker: self.me }, false);
+        let mut may_steal = false;
         loop {
-            let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
+            let step = self.worker.step(&mut self.transport, may_steal || self.waiter.steals_at_once());
             let step = step.or_else(|error| match error {
                 BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
-                // A wrong guess may have sent an event that breaks the model's layers, or that can't be unpacked.
+                // A wrong guess may have sent an event that is due too early, or that can't be unpacked.
                 BadInput::Frame(Malformed::Time(key) | Malformed::Event(key))
                     if self.config.options.optimism != Optimism::None =>
                 {
@@ -211,8 +215,10 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::AwaitsFrames => {
                     self.time.gvt += self.stopwatch.lap();
-                    self.region.receiver().store(self.me as u64, Relaxed);
-                    self.waiter.wait(self.stopwatch.last(), || self.worker.has_awaited_frames(&transport));
+                    let Self { worker, transport, waiter, stopwatch, .. } = self;
+                    waiter.wait_for_frames(stopwatch.last(), transport, || {
+                        worker.has_awaited_frames(transport)
+                    });
                     self.region
                         .awaited_nanoseconds()
                         .fetch_add(self.record_wait().as_nanos() as u64, Relaxed);
@@ -223,10 +229,11 @@ impl<M: Model> Seat<'_, M> {
                     self.waiter.note_opened(demand == Demand::Solo);
                     match demand {
                         Demand::Solo => {}
-                        Demand::Many => self.region.wake_workers(Sleep::Light, self.config.cores.most_awake),
+                        Demand::Many => self.wake(|worker| self.worker.is_on_duty(worker), usize::MAX),
                         Demand::Everyone => self.region.wake_workers(Sleep::Deep, usize::MAX),
                     }
                 }
+                Step::Overloaded(waiting) => self.wake(|worker| !self.worker.is_on_duty(worker), waiting),
                 Step::Outcome(outcome) => {
                     let flow = self.send_outcome(outcome)?;
                     let lap = self.stopwatch.lap();
@@ -240,7 +247,14 @@ impl<M: Model> Seat<'_, M> {
         }
     }
 
+    /// Has so many of the workers that are `wanted` be awake, or as many as there are cores for.
+    fn wake(&self, wanted: impl Fn(usize) -> bool, count: usize) {
+        let futexes = (0..self.region.workers()).filter(|&it| wanted(it)).map(|it| self.region.futex(it));
+        Futex::wake_some(futexes, Sleep::Light, count.min(self.config.cores.most_awake));
+    }
+
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
+        self.transport.finish();
         self.steps.as_mut().map_or(Ok(()), Steps::flush)?;
         let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
@@ -265,6 +279,7 @@ impl<M: Model> Seat<'_, M> {
 
     /// Records the time of a step, and passes on the rows that it committed.
     fn record_work(&mut self, work: Work) -> io::Result<()> {
+        self.transport.sockets.flush();
         // Those of finishing the LPs wait for the result, so that each worker packs its own.
         if work != Work::Saving {
             self.send_rows(CELLS_IN_A_BATCH)?;
@@ -297,10 +312,16 @@ impl<M: Model> Seat<'_, M> {
         self.time.gvt += self.stopwatch.lap();
         let now = self.stopwatch.last();
         self.send_stats_if_due()?;
-        let Self { worker, waiter, .. } = self;
+        let Self { worker, waiter, region, me, .. } = self;
         let may_steal = worker.could_steal() && !waiter.wait_before_stealing(now, || worker.is_new_round());
-        if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
-            waiter.wait(now, || worker.is_new_round());
+        let are_all_on_duty = || (0..region.workers()).all(|other| worker.is_on_duty(other));
+        if !may_steal && !waiter.sit_out_if_crowded(now, are_all_on_duty, || worker.is_needed()) {
+            match worker.is_on_duty(*me) {
+                true => waiter.wait(now, || worker.is_new_round()),
+                false => {
+                    waiter.rest(|| worker.is_needed() || worker.is_new_round() && worker.is_on_duty(*me))
+                }
+            }
         }
         self.record_wait();
         Ok(may_steal)
@@ -402,6 +423,7 @@ impl<M: Model> Seat<'_, M> {
 
     /// Sleeps for a moment. Holding up the worker that is to open the next round holds up every other.
     fn hold_up_the_host(&mut self) {
+        self.transport.sockets.flush();
         self.time.gvt += self.stopwatch.lap();
         self.waiter.sleep(Sleep::Deep, HOLD_UP, || false);
         self.time.idle += self.stopwatch.lap();

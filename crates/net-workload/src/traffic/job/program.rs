@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
 use super::collective::Collective;
+pub use super::group::Group;
 use super::split::Split;
 use super::transformer::grid::Grid;
 use crate::state::State;
@@ -83,11 +84,6 @@ pub trait Program: Send + Sync {
     /// The size of a rank's message by such a rule.
     fn size_by(&self, _sizing: u8, _rank: u32, planned: Planned) -> Bytes {
         planned.size
-    }
-
-    /// See [`Workload::smallest_message`](crate::traffic::Workload::smallest_message).
-    fn smallest_message(&self) -> Bytes {
-        Bytes::ZERO
     }
 
     /// What the timeline shows for the task with this number, which is just finishing.
@@ -248,11 +244,4 @@ impl Task {
     pub fn resource(&self) -> Option<Resource> {
         if let Self::Occupy(resource, _) = *self { Some(resource) } else { None }
     }
-}
-
-/// Evenly spaced ranks, or whatever else [`Program::member`] makes of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub struct Group {
-    pub first: u32,
-    pub stride: u32,
 }
