@@ -33,11 +33,27 @@ Every combination is built before any runs, and that was done on one core: 124 m
 
 The first design is read alone, and its memory says how many threads fit, since a scenario may compile a large trace. The threads are plain ones: a model's build may itself use a pool that steals work, which would nest one build in another.
 
+## A thousand designs
 
+The search in [the guide](../docs/screening.md#a-thousand-designs) has 1,404 combinations, of which 1,092 fit. It ran on three cores of a machine whose load was over 200.
+
+| build | core-seconds |
+| --- | --- |
+| release, with the first flow tier, in which each rank acts for itself | about 7,500, from a sample of four. The whole was stopped after 25 estimates. |
+| with checks on, once one rank acts for its team | 779, for all of it |
+
+The aim of ten minutes on 32 cores allows 19,200. It was not run on 32 cores. The page has 2.8 MB. Chromium drew it in 4 to 7 s on those cores, and a filter took 0.2 to 0.3 s.
+Its three finalists were not run as packets: with 16 layers they were forecast at 22,000 to 33,000 core-seconds. In the guide's small search the finalists' errors were −9%, −1% and −18%.
 
 ## `saturate`
 
 It had become 1.5 to 1.8 times slower than in 763513f2. The suspect was `crossing()`, which finds a hundred paths at each call. That was a wrong guess: it is not among the first 25 lines of the profile.
 The cause is the four runs with other seeds, which [make its bounds sound](one-test-of-overload.md), and which ran one after another. Now they, the confirming run and the light loads run side by side.
 
+| `examples/fifo-switch.toml`, on three busy cores, twice in turn | wall, s | core-seconds |
+| --- | --- | --- |
+| 763513f2 | 7.9, 9.2 | 11.4, 12.1 |
+| before | 14.3, 17.9 | 18.7, 20.2 |
+| side by side | 11.0, 12.8 | 17.7, 17.2 |
 
+So it is still 1.4 times slower on three cores, and the processor time of the checks remains. With eight cores or more they all fit at once, which was not timed. A quarter of the time is in the kernel, since each probe is up to five processes.

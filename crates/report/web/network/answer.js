@@ -78,7 +78,9 @@ function drawDesigns(box, { designs, front, finalists, name, tint, scale }) {
   }
   const title = plain(figureName(name, designs[0].run) + (designs.every(({ run }) => isEstimate(run)) ? " (estimate)" : ""));
   const yaxis = isTime && scale === "log" ? logTimeAxis(title, traces) : axis(title, { type: scale, ticksuffix });
-  draw(box, traces, { height: 420, xaxis: axis(hasPrices ? "price" : "design", { tickformat: ",~f" }), yaxis });
+  const isLog = scale === "log" && designs.every(({ price }) => price > 0);
+  const xaxis = axis(hasPrices ? "price" : "design", isLog ? { type: "log", dtick: "D2", tickformat: "~s" } : { tickformat: ",~f" });
+  draw(box, traces, { height: 420, xaxis, yaxis });
 }
 
 function finalistsCard({ figure: name, refinement }, runs, keys, open) {
