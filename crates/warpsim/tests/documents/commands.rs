@@ -15,6 +15,7 @@ const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 const GUIDES: &[&str] = &[
     "README.md",
     "docs/cluster-guide.md",
+    "docs/estimates.md",
     "docs/ethernet.md",
     "docs/explain.md",
     "docs/failures.md",
@@ -30,6 +31,7 @@ const GUIDES: &[&str] = &[
     "docs/measuring.md",
     "docs/report.md",
     "docs/saturation.md",
+    "docs/screening.md",
     "docs/sign-off.md",
     "docs/sweeps.md",
     "docs/what-if.md",

@@ -3,14 +3,20 @@
 //! A resource is *tight* if its flows would overfill it, each at the rate that it has when alone. Only tight resources make
 //! flows depend on each other, so rates are worked out again only for those that they join to a flow which has come or gone.
 
+mod pruning;
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
+use slab::Slab;
 use warpsim_model::Time;
 
+use self::pruning::Known;
 use crate::calendar::Calendar;
-use crate::slab::Slab;
+use crate::demand::{Demand, Load};
 
 /// Rates may be out of date for this share of the time of the flow that has changed them, so that changes which are close
 /// together cost one solution.
@@ -20,21 +26,10 @@ const PRECISION: f64 = 4096.0;
 /// Sums of loads are known to this share.
 const TOLERANCE: f64 = 1e-6;
 
-/// A resource, and the bytes that it carries for each of a flow's.
-pub type Load = (u32, f32);
-
-/// What a flow asks for. Flows that compete get the same rate.
-pub struct Demand {
-    pub loads: Box<[Load]>,
-    pub bytes: f64,
-    /// Its rate when it is alone.
-    pub most: f64,
-    /// A higher one takes all that it can first.
-    pub class: u8,
-}
-
 struct Flow<T> {
     demand: Rc<Demand>,
+    /// Those of its demand that count.
+    loads: Rc<[Load]>,
     cargo: T,
     /// No other flow with its number has this.
     life: u32,
@@ -53,7 +48,7 @@ struct Flow<T> {
 
 #[derive(Clone, Copy)]
 struct User {
-    flow: u32,
+    flow: usize,
     life: u32,
     load: f32,
 }
@@ -82,26 +77,33 @@ impl Resource {
     }
 }
 
+pub struct Ended<T> {
+    pub cargo: T,
+    pub demand: Rc<Demand>,
+    pub born: Time,
+}
+
 /// Each flow has a cargo, which is given back at its end.
 pub struct Solver<T> {
     resources: Vec<Resource>,
     flows: Slab<Flow<T>>,
     lives: u32,
-    alarms: Calendar<u32>,
+    known: Known,
+    alarms: Calendar<usize>,
     /// The resources whose flows need new rates, by when.
     changed: Vec<u32>,
     due: Time,
     /// Room for a solution.
-    open: Vec<u32>,
-    ringing: Vec<u32>,
+    open: Vec<usize>,
+    ringing: Vec<usize>,
 }
 
 impl<T: Copy> Solver<T> {
     pub fn new(capacities: &[f64]) -> Self {
         let resources =
             capacities.iter().map(|&capacity| Resource { capacity, ..Resource::default() }).collect();
-        let (flows, lives, alarms, changed, open, ringing) = Default::default();
-        Self { resources, flows, lives, alarms, changed, due: Time::MAX, open, ringing }
+        let (flows, lives, known, alarms, changed, open, ringing) = Default::default();
+        Self { resources, flows, lives, known, alarms, changed, due: Time::MAX, open, ringing }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -114,10 +116,17 @@ impl<T: Copy> Solver<T> {
 
     /// Starts a flow that has this `share` of its bytes still to go.
     pub fn start(&mut self, demand: Rc<Demand>, share: f64, cargo: T, now: Time) {
+        let loads =
+            self.known.loads_of(&demand).inspect(|loads| self.known.repeat(loads)).unwrap_or_else(|| {
+                self.count_all_loads();
+                self.known.add(&demand);
+                demand.loads.clone()
+            });
         self.lives = self.lives.wrapping_add(1);
-        let (life, left, never) = (self.lives, demand.bytes * share, Time::MAX);
+        let (life, left, most, never) = (self.lives, demand.bytes * share, demand.most, Time::MAX);
         let id = self.flows.insert(Flow {
-            demand: demand.clone(),
+            demand,
+            loads,
             cargo,
             life,
             born: now,
@@ -129,17 +138,45 @@ impl<T: Copy> Solver<T> {
             is_open: false,
             is_fresh: true,
         });
-        let mut tight = None;
-        for &(number, load) in &demand.loads {
+        match self.put_on_resources(id) {
+            Some(number) => self.note_change(number, now, left / most),
+            None => self.set_rate(id, most, now),
+        }
+    }
+
+    /// It returns one of them that is tight, if any is.
+    fn put_on_resources(&mut self, id: usize) -> Option<u32> {
+        let (flow, mut tight) = (&self.flows[id], None);
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
-            resource.wanted += f64::from(load) * demand.most;
+            resource.wanted += f64::from(load) * flow.demand.most;
             resource.live += 1;
-            resource.users.push(User { flow: id, life, load });
+            resource.users.push(User { flow: id, life: flow.life, load });
             tight = if resource.is_tight() { Some(number) } else { tight };
         }
-        match tight {
-            Some(number) => self.note_change(number, now, left / demand.most),
-            None => self.set_rate(id, demand.most, now),
+        tight
+    }
+
+    fn ids(&self) -> Vec<usize> {
+        self.flows.iter().map(|(id, _)| id).collect()
+    }
+
+    fn count_all_loads(&mut self) {
+        if self.known.restore() {
+            self.load_afresh();
+        }
+    }
+
+    /// Gives each flow the loads that now count. No rate changes.
+    fn load_afresh(&mut self) {
+        for resource in &mut self.resources {
+            (resource.wanted, resource.live) = (0.0, 0);
+            resource.users.clear();
+        }
+        for id in self.ids() {
+            let flow = &mut self.flows[id];
+            flow.loads = self.known.loads_of(&flow.demand).expect("a flow's demand is known");
+            self.put_on_resources(id);
         }
     }
 
@@ -153,12 +190,13 @@ impl<T: Copy> Solver<T> {
 
     pub fn set_capacity(&mut self, resource: u32, capacity: f64, now: Time) {
         if std::mem::replace(&mut self.resources[resource as usize].capacity, capacity) != capacity {
+            self.count_all_loads();
             self.note_change(resource, now, 0.0);
         }
     }
 
-    /// Adds the cargo of each flow that has `ended` by now.
-    pub fn take_ended(&mut self, now: Time, ended: &mut Vec<T>) {
+    /// Adds each flow that has `ended` by now.
+    pub fn take_ended(&mut self, now: Time, ended: &mut Vec<Ended<T>>) {
         let mut ringing = std::mem::take(&mut self.ringing);
         self.alarms.take(now, &mut ringing);
         for &id in &ringing {
@@ -166,7 +204,8 @@ impl<T: Copy> Solver<T> {
                 continue;
             };
             if end <= now {
-                ended.push(self.remove(id, now).cargo);
+                let Flow { cargo, demand, born, .. } = self.remove(id, now);
+                ended.push(Ended { cargo, demand, born });
             } else {
                 self.flows[id].alarm = end;
                 self.alarms.push(end, id);
@@ -177,7 +216,7 @@ impl<T: Copy> Solver<T> {
 
     /// Stops all flows, and returns their cargoes, each with the share of its bytes that is still to go.
     pub fn take_all(&mut self, now: Time) -> Vec<(T, f64)> {
-        let ids = self.flows.ids();
+        let ids = self.ids();
         let take = |id| {
             let flow = self.remove(id, now);
             let left = flow.left - flow.rate * (now - flow.since).0 as f64;
@@ -186,12 +225,12 @@ impl<T: Copy> Solver<T> {
         ids.into_iter().map(take).collect()
     }
 
-    /// The flows that load a resource, each with its cargo.
-    pub fn users(&self, resource: u32) -> impl Iterator<Item = (&Demand, T)> {
+    /// Those of the flows that load a resource.
+    pub fn users(&self, resource: u32) -> impl Iterator<Item = &Demand> {
         let users = self.resources[resource as usize].users.iter();
         users
             .filter_map(|user| self.flows.get(user.flow).filter(|flow| flow.life == user.life))
-            .map(|flow| (&*flow.demand, flow.cargo))
+            .map(|flow| &*flow.demand)
     }
 
     /// How many times over its flows would fill a resource.
@@ -200,9 +239,9 @@ impl<T: Copy> Solver<T> {
         wanted / capacity
     }
 
-    fn remove(&mut self, id: u32, now: Time) -> Flow<T> {
+    fn remove(&mut self, id: usize, now: Time) -> Flow<T> {
         let flow = self.flows.remove(id);
-        for &(number, load) in &flow.demand.loads {
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
             let was_tight = resource.is_tight();
             resource.wanted -= f64::from(load) * flow.demand.most;
@@ -223,9 +262,16 @@ impl<T: Copy> Solver<T> {
     }
 
     pub fn solve_if_due(&mut self, now: Time) {
-        if self.due > now {
-            return;
+        if self.due <= now {
+            self.solve(now);
         }
+        if self.changed.is_empty() && self.known.is_worth_pruning(self.resources.len()) {
+            self.known.prune(&Vec::from_iter(self.resources.iter().map(|resource| resource.capacity)));
+            self.load_afresh();
+        }
+    }
+
+    fn solve(&mut self, now: Time) {
         self.due = Time::MAX;
         let (mut open, mut seen) = (std::mem::take(&mut self.open), std::mem::take(&mut self.changed));
         self.gather(&mut open, &mut seen);
@@ -245,7 +291,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// Opens the flows of the resources that are `seen`, and sees the tight resources of those, and so on.
-    fn gather(&mut self, open: &mut Vec<u32>, seen: &mut Vec<u32>) {
+    fn gather(&mut self, open: &mut Vec<usize>, seen: &mut Vec<u32>) {
         let mut visited = 0;
         while let Some(&number) = seen.get(visited) {
             visited += 1;
@@ -256,7 +302,7 @@ impl<T: Copy> Solver<T> {
             }
             let users = resource.users.iter().map(|user| user.flow);
             open.extend(users.filter(|&id| !std::mem::replace(&mut self.flows[id].is_open, true)));
-            for &(number, _) in open[first..].iter().flat_map(|&id| &self.flows[id].demand.loads) {
+            for &(number, _) in open[first..].iter().flat_map(|&id| self.flows[id].loads.iter()) {
                 let resource = &mut self.resources[number as usize];
                 if !resource.is_seen && resource.is_tight() {
                     resource.is_seen = true;
@@ -268,7 +314,7 @@ impl<T: Copy> Solver<T> {
 
     /// Raises the rates of a class's `open` flows together, each until it has its most or has filled a resource. They
     /// are in the order of their mosts.
-    fn fill(&mut self, open: &[u32], seen: &[u32], class: u8, now: Time) {
+    fn fill(&mut self, open: &[usize], seen: &[u32], class: u8, now: Time) {
         let mut shares = Vec::with_capacity(seen.len());
         for &number in seen {
             let resource = &mut self.resources[number as usize];
@@ -306,13 +352,13 @@ impl<T: Copy> Solver<T> {
     }
 
     /// Gives a flow this rate, or its most, if it is open. It returns whether it was.
-    fn fix(&mut self, id: u32, rate: f64, now: Time) -> bool {
+    fn fix(&mut self, id: usize, rate: f64, now: Time) -> bool {
         let flow = &mut self.flows[id];
         if !std::mem::replace(&mut flow.is_open, false) {
             return false;
         }
         let rate = rate.min(flow.demand.most);
-        for &(number, load) in &flow.demand.loads {
+        for &(number, load) in flow.loads.iter() {
             let resource = &mut self.resources[number as usize];
             resource.room -= f64::from(load) * rate;
             resource.open_load -= f64::from(load);
@@ -322,7 +368,7 @@ impl<T: Copy> Solver<T> {
     }
 
     /// A flow has its first rate from its start.
-    fn set_rate(&mut self, id: u32, rate: f64, now: Time) {
+    fn set_rate(&mut self, id: usize, rate: f64, now: Time) {
         let flow = &mut self.flows[id];
         if !std::mem::replace(&mut flow.is_fresh, false) {
             if (rate - flow.rate).abs() <= TOLERANCE * rate {
@@ -350,59 +396,4 @@ fn drop_ended<T>(users: &mut Vec<User>, flows: &Slab<Flow<T>>) {
 pub fn rounded(end: Time, start: Time) -> Time {
     let grid = 1 << (((end - start).0 as f64 / PRECISION) as u64).max(1).ilog2();
     end.0.checked_add(grid / 2).map_or(Time::MAX, |time| Time(time & !(grid - 1)))
-}
-
-#[cfg(test)]
-mod tests {
-    use warpsim_model::Random;
-
-    use super::*;
-
-    /// A flow is max-min fair if it has its most, or if a resource is full on which no flow of its class has more, without
-    /// those of lower classes.
-    #[test]
-    fn rates_are_max_min_fair_as_flows_come_and_go() {
-        let (mut random, mut ended, mut limited) = (Random::new(1, 0), Vec::new(), 0);
-        let capacities = Vec::from_iter((0..12).map(|_| 1.0 + random.below(4) as f64));
-        let (mut solver, mut now) = (Solver::new(&capacities), Time::ZERO);
-        for _ in 0..3000 {
-            now = solver.next_time().min(now + Time(random.below(1_500_000)));
-            solver.take_ended(now, &mut ended);
-            if solver.flows.ids().len() < 20 {
-                let first = random.below(12) as u32;
-                let loads = (0..=random.below(3) as u32)
-                    .map(|nth| ((first + 5 * nth) % 12, 0.5 + random.below(3) as f32));
-                let (loads, most, class) =
-                    (loads.collect(), 0.1 + random.below(8) as f64 / 4.0, random.below(4) as u8 / 3);
-                solver.start(Rc::new(Demand { loads, bytes: 1e6, most, class }), 1.0, (), now);
-            }
-            solver.due = now;
-            solver.solve_if_due(now);
-            let flows = Vec::from_iter(solver.flows.ids().into_iter().map(|id| &solver.flows[id]));
-            let users = |resource: u32| {
-                let load = move |flow: &Flow<()>| {
-                    flow.demand.loads.iter().find(|it| it.0 == resource).map(|it| f64::from(it.1))
-                };
-                flows.iter().filter_map(move |&flow| Some((flow, load(flow)?)))
-            };
-            let fullness = |resource: u32, class: u8| {
-                let rates = users(resource)
-                    .filter(|(flow, _)| flow.demand.class >= class)
-                    .map(|(flow, load)| flow.rate * load);
-                rates.sum::<f64>() / capacities[resource as usize]
-            };
-            assert!((0..12).all(|resource| fullness(resource, 0) < 1.001));
-            for flow in flows.iter().filter(|flow| flow.rate < 0.999 * flow.demand.most) {
-                let class = flow.demand.class;
-                let is_bottleneck = |&(resource, _): &Load| {
-                    let mut rivals = users(resource).filter(|(other, _)| other.demand.class == class);
-                    fullness(resource, class) > 0.999
-                        && rivals.all(|(other, _)| other.rate < flow.rate + 0.001)
-                };
-                assert!(flow.demand.loads.iter().any(is_bottleneck));
-                limited += 1;
-            }
-        }
-        assert!(ended.len() > 500 && limited > 5000, "{} {limited}", ended.len());
-    }
 }
