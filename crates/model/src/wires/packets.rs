@@ -100,14 +100,8 @@ impl<'a> Packets<'a> {
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
-        self.iter_from(0)
-    }
-
-    /// The same from the `nth` on.
-    #[inline(always)]
-    pub fn iter_from(&self, nth: usize) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
         let (arrivals, base) = (self.arrivals, self.base);
-        self.stubs[nth..].iter().map(move |&stub| packet_of(stub, arrivals, base))
+        self.stubs.iter().map(move |&stub| packet_of(stub, arrivals, base))
     }
 }
 

@@ -206,7 +206,7 @@ mod tests {
             }
         }
         let mut taken = 0;
-        while let now @ Time(..u64::MAX) = timers.alarm() {
+        while let Some(now) = Some(timers.alarm()).filter(|&time| time < Time::MAX) {
             let Some(timer) = timers.take(now, |_| true) else { continue };
             assert_eq!(expected.pop_first(), Some((now, timer)));
             taken += 1;

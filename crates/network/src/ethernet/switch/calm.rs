@@ -132,9 +132,6 @@ impl<S: Send> Stretch<'_, '_, S> {
             self.waiting = self.waiting.wrapping_sub(bytes);
         }
         while let Some((time, _, header)) = self.data.get(self.left) {
-            if time >= self.free_at && self.pass_on() {
-                continue;
-            }
             let bytes = self.depart(header, Some(time))?;
             self.left += 1;
             // One that has not been seen has found the link free, or else nothing more need be seen.
@@ -145,32 +142,6 @@ impl<S: Send> Stretch<'_, '_, S> {
             self.book(false)?;
         }
         Ok(())
-    }
-
-    /// Sends full packets for as long as each finds the link free and no control packet before it. Says whether there was one.
-    #[inline(always)]
-    fn pass_on(&mut self) -> bool {
-        let (full, payload) = (self.terms.usual.full, self.terms.network.transport.mtu);
-        let (mut free_at, limit, mut count) = (self.free_at, self.limit, 0);
-        for (time, _, header) in self.data.iter_from(self.left) {
-            if time < free_at || time >= limit || Frame::read(0, header).payload() != payload {
-                break;
-            }
-            (self.send)(header, false, time, full.flight);
-            (free_at, count) = (Time(time.0 + full.length.0), count + 1);
-        }
-        if count > 0 {
-            (self.left, self.at_most) = (self.left + count as usize, self.at_most - count * full.bytes);
-            self.seen = self.left;
-            self.note_departure(free_at, full.bytes);
-        }
-        count > 0
-    }
-
-    #[inline(always)]
-    fn note_departure(&mut self, gone_at: Time, bytes: u32) {
-        self.port.note_data(bytes, self.terms.class);
-        (self.free_at, self.port.data_gone_at, self.port.control_run) = (gone_at, gone_at, 0);
     }
 
     /// Sends the first data packet, which comes at this `time` unless it is in the queue, and returns its size.
@@ -204,8 +175,9 @@ impl<S: Send> Stretch<'_, '_, S> {
         let bytes = Frame::read(0, header).payload() + network.transport.header;
         let transit = self.port.transit(bytes, &usual.full, network);
         (self.send)(header, is_marked, start, transit.flight);
-        self.at_most -= bytes;
-        self.note_departure(Time(start.0 + transit.length.0), bytes);
+        (self.free_at, self.at_most) = (Time(start.0 + transit.length.0), self.at_most - bytes);
+        self.port.note_data(bytes, self.terms.class);
+        (self.port.data_gone_at, self.port.control_run) = (self.free_at, 0);
         Ok(bytes)
     }
 
