@@ -64,7 +64,7 @@ impl Output<'_> {
         self.queues.iter_mut().for_each(Queue::release_spare);
     }
 
-    /// Takes any frame that comes    /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
+    /// Takes any frame that comes at this `time`, at a switch whose queues have buffers of their own.
     #[inline(always)]
     pub fn take(&mut self, frame: &Frame, time: Time, cx: &mut Context) {
         self.depart_through(time, cx);
