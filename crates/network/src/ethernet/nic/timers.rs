@@ -206,7 +206,8 @@ mod tests {
             }
         }
         let mut taken = 0;
-        while let now @ Time(..u64::MAX) = timers.alarm() {
+        while timers.alarm() < Time::MAX {
+            let now = timers.alarm();
             let Some(timer) = timers.take(now, |_| true) else { continue };
             assert_eq!(expected.pop_first(), Some((now, timer)));
             taken += 1;
