@@ -27,6 +27,7 @@ mod delivery;
 mod ends;
 mod fossil;
 mod history;
+mod lineup;
 mod long_window;
 mod lp;
 mod page;

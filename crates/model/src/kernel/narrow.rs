@@ -56,11 +56,11 @@ impl Address {
         (self.0 >> PORT_SHIFT) as u16 % crate::PORTS
     }
 
-    /// Hashes it, with its full `time`, and with the `payload` of its event.
+    /// The [factors](Narrow::factors) of its event, which has this `payload` and this full `time`.
     #[inline(always)]
-    fn fingerprint(self, time: Time, payload: u64) -> u128 {
+    fn factors(self, time: Time, payload: u64) -> [u64; 2] {
         const SALT: u64 = 0xa076_1d64_78bd_642f;
-        u128::from(self.0 ^ SALT) * u128::from(payload.wrapping_add(time.0) ^ SALT)
+        [self.0 ^ SALT, payload.wrapping_add(time.0) ^ SALT]
     }
 }
 
@@ -73,7 +73,14 @@ pub trait Narrow: Copy {
     fn key(&self, base: Time) -> Key;
 
     /// What it adds to the digest. As a product of its address and all else, it changes if any two events are mixed up.
-    fn fingerprint(&self, base: Time) -> u128;
+    #[inline(always)]
+    fn fingerprint(&self, base: Time) -> u128 {
+        let [first, second] = self.factors(base);
+        u128::from(first) * u128::from(second)
+    }
+
+    /// The two factors of that.
+    fn factors(&self, base: Time) -> [u64; 2];
 
     /// The same event, as the model knows it.
     fn event<E: Event>(&self) -> E;
@@ -108,6 +115,16 @@ pub struct Arrival {
     pub(crate) address: Address,
 }
 
+impl Arrival {
+    /// A copy of its header. Vectors can take five columns of wide words apart, and not ten of narrow ones.
+    #[inline(always)]
+    pub fn header_by_wide_words(&self) -> Header {
+        let wide: [u64; 4] = zerocopy::transmute!(self.header);
+        let is_high = |nth: usize| (nth % 2 == 1) == cfg!(target_endian = "little");
+        std::array::from_fn(|nth| (wide[nth / 2] >> (32 * usize::from(is_high(nth)))) as u32)
+    }
+}
+
 impl Narrow for Arrival {
     #[inline(always)]
     fn address(&self) -> Address {
@@ -125,10 +142,10 @@ impl Narrow for Arrival {
     }
 
     #[inline(always)]
-    fn fingerprint(&self, base: Time) -> u128 {
+    fn factors(&self, base: Time) -> [u64; 2] {
         let words: [u64; 4] = zerocopy::transmute!(self.header);
         let payload = words.into_iter().fold(0, |sum: u64, word| sum.rotate_left(27).wrapping_add(word));
-        self.address.fingerprint(self.address.time(base), payload)
+        self.address.factors(self.address.time(base), payload)
     }
 
     #[inline(always)]
@@ -215,9 +232,9 @@ impl Narrow for Refund {
     }
 
     #[inline(always)]
-    fn fingerprint(&self, base: Time) -> u128 {
+    fn factors(&self, base: Time) -> [u64; 2] {
         let payload: u32 = zerocopy::transmute!(self.numbered);
-        self.address.fingerprint(self.address.time(base), u64::from(payload) << u32::BITS)
+        self.address.factors(self.address.time(base), u64::from(payload) << u32::BITS)
     }
 
     #[inline(always)]
