@@ -295,6 +295,19 @@ mod tests {
     }
 
     #[test]
+    fn runs_that_are_kept_apart_share_only_their_first_ports() {
+        let ports = |_| {
+            let mut hosts: Hosts = "a\na\nb:9000".parse().unwrap();
+            hosts.keep_apart(&crate::Secret::generate());
+            assert_eq!(Vec::from_iter(hosts.0.iter().map(|host| host.ports[0])), [7411, 7412, 9000]);
+            let rest = HashSet::<_>::from_iter(hosts.0.iter().flat_map(|host| host.ports[1..].to_vec()));
+            assert!(rest.len() == 30 && rest.iter().all(|port| (12_000..16_000).contains(port)));
+            hosts.0[0].ports[1]
+        };
+        assert!(HashSet::<_>::from_iter((0..40).map(ports)).len() > 30);
+    }
+
+    #[test]
     fn a_line_may_name_the_rack_of_its_machine() {
         let hosts: Hosts = "a rack=r1\nb:9000 slots=8 rack=r2 # new\nc # rack=r3\na".parse().unwrap();
         let racks = Vec::from_iter(hosts.0.iter().map(|host| host.rack.as_deref()));
