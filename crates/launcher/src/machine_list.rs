@@ -14,6 +14,7 @@ use warpsim_catalog::{HostId, RunId};
 use warpsim_recovery::COPIES;
 use warpsim_run_folder::write_privately;
 use warpsim_store::own;
+use warpsim_transport::HostName;
 
 use super::fleet::Fleet;
 use super::forwarding::listed;
@@ -58,13 +59,14 @@ impl MachineList {
         // Whoever could have written the file would choose a command for this user to run.
         let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
         list.template.take_if(|_| !file.metadata().is_ok_and(is_private));
+        list.machines.retain(|machine, _| is_name(machine));
         Some(list)
     }
 
     /// Adds those that it lacks.
     pub fn add(&mut self, machines: impl IntoIterator<Item = (String, HostId)>) {
         let mut taken = BTreeSet::from_iter(self.machines.values().copied());
-        for (machine, wanted) in machines {
+        for (machine, wanted) in machines.into_iter().filter(|(machine, _)| is_name(machine)) {
             let next = HostId(taken.last().map_or(0, |last| last.0 + 1));
             let number = if taken.contains(&wanted) { next } else { wanted };
             taken.insert(*self.machines.entry(machine).or_insert(number));
@@ -85,6 +87,11 @@ impl MachineList {
     fn write(&self, records: &Path) -> io::Result<()> {
         write_privately(records, FILE, &serde_json::to_vec(self)?)
     }
+}
+
+/// Machines become words of a command, and the list or an answer that names them may have come from anywhere.
+fn is_name(machine: &str) -> bool {
+    HostName::try_from(machine.to_owned()).is_ok()
 }
 
 /// The file, as a launcher and its recorder share it.

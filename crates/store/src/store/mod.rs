@@ -7,10 +7,11 @@ mod marks;
 mod objects;
 mod packs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -52,7 +53,14 @@ pub struct Store {
     /// The files that are left out of listings, until they are written again.
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
-    packs: Arc<Mutex<packs::Packs>>,
+    packs: Arc<Mutex<Packs>>,
+}
+
+/// The packs that were last listed, each with its pieces in order.
+#[derive(Default)]
+struct Packs {
+    contents: BTreeMap<Path, Vec<PieceId>>,
+    listed_at: Option<Instant>,
 }
 
 #[derive(Default)]

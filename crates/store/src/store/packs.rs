@@ -30,13 +30,6 @@ const SMALL: u64 = 256 << 10;
 /// A listing of packs is trusted for this long. Another process's merge leaves the pieces' own files for longer.
 const FRESH: Duration = Duration::from_secs(1);
 
-/// The packs that were last listed, each with its pieces in order.
-#[derive(Default)]
-pub(super) struct Packs {
-    contents: BTreeMap<Path, Vec<PieceId>>,
-    listed_at: Option<Instant>,
-}
-
 /// What one [merge](Store::merge_pieces) leaves for the next.
 #[derive(Default)]
 pub struct Merging {

@@ -159,6 +159,26 @@ fn a_copy_of_a_launchers_folder_runs_no_command_from_it_and_names_the_machines_t
     assert!(machines.iter().all(|machine| notice.contains(machine)), "{notice}");
 }
 
+#[test]
+fn only_names_of_machines_go_from_a_copys_list_into_a_command() {
+    if !has_root() {
+        return;
+    }
+    let mut site = put_back_after(&[(0..3, "")]);
+    let files = crate::files::files_in(&site.disk(0));
+    let file = files.iter().find(|file| file.ends_with("machines.json")).unwrap();
+    let mut list = crate::files::json_in(file).unwrap();
+    (list["machines"]["-oOption"], list["machines"]["a;b"]) = (7.into(), 8.into());
+    list["machines"][site.wiring.address(8)] = 9.into();
+    fs::write(file, list.to_string()).unwrap();
+    let (logins, login) = (site.path("logins"), fs::read_to_string(site.path("ssh")).unwrap());
+    fs::write(site.path("ssh"), format!("echo \"$1\" >>{logins:?}; {login}")).unwrap();
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    let logins = fs::read_to_string(logins).unwrap();
+    assert!(logins.contains(&site.wiring.address(8)) && logins.lines().all(|it| it.starts_with("127.")));
+}
+
 /// The machines in the launcher's list, by their numbers in the wiring.
 fn written_down(site: &Site) -> Vec<usize> {
     let files = crate::files::files_in(&site.disk(0));
