@@ -26,6 +26,7 @@ Some things that the entries take for granted:
 - [How far to run ahead](window.md): five rules for the window of optimism, and why each fell short.
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
+- [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
@@ -52,7 +53,6 @@ Some things that the entries take for granted:
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
 - [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
-- [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut.
 - [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
 - [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
@@ -69,6 +69,7 @@ Some things that the entries take for granted:
 
 ## Speed on many machines
 
+- [Hosts with clocks of their own](space-time.md): a training step is one causal chain, and two exact prototypes that were not built in.
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
@@ -93,6 +94,7 @@ Some things that the entries take for granted:
 - [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back, and why we keep etcd.
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
@@ -179,6 +181,7 @@ Some things that the entries take for granted:
 
 ## Designs that were replaced
 
+- [Skewed fronts](skewed-fronts.md): a safe time for each hop of a path, so that hosts exchange less often across a busy cut. They did not pay when timed.
 - [The first recovery protocol](recovery.md), which had its own election and quorums.
 - [The first use of etcd](etcd.md), which kept it off the critical path.
 - [Credits that are counted late](cheaper-events.md), with a second, faster copy of the router.
