@@ -23,8 +23,8 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// behind them. So a bulk link has only about this much on its way, which still fills the path to a peer nearby.
 const BULK_IN_FLIGHT: usize = 128 << 10;
 const NEARBY: Duration = Duration::from_millis(5);
-/// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often for every so many hosts.
-const SCAN_INTERVAL: (Duration, usize) = (Duration::from_secs(1), 64);
+/// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Likewise if the port is silent, when each try takes a whole timeout.
 const SILENT_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 /// A port that is silent for this long is tried with a second socket too, and then with others, ever more slowly.
@@ -110,18 +110,8 @@ impl Network {
         {
             _ = location.port.compare_exchange(expected, other, Relaxed, Relaxed);
         }
-        // A peer that has left its port has ended. All of a leader's followers find that out at once, and need not search.
-        if matches!(outcome, Err(DialError::NotRunning))
-            && location.has_answered.swap(false, Relaxed)
-            && channel == Channel::Control
-            && ports.contains(&expected)
-        {
-            *failed_scan() = Some(Instant::now());
-        }
-        let dialled = if channel == Channel::Control { self.hosts.0.len() } else { 1 };
-        let interval = SCAN_INTERVAL.0 * dialled.div_ceil(SCAN_INTERVAL.1) as u32;
         let mut error = match outcome {
-            Err(DialError::NotRunning) if was_scanned(interval) => return outcome,
+            Err(DialError::NotRunning) if was_scanned(SCAN_INTERVAL) => return outcome,
             // Control links also go to machines that are off, so they try the other ports only now and then.
             Err(DialError::Unreachable(error))
                 if error.kind() == io::ErrorKind::TimedOut
@@ -186,7 +176,7 @@ impl Network {
         let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, port, channel)));
         let verdict = handshake.await.map_err(io::Error::from)??;
         match verdict {
-            Ok(_) => self.peer(peer).note_answer(port),
+            Ok(_) => self.peer(peer).port.store(port, Relaxed),
             Err(Mismatch::Port(real)) => self.peer(peer).port.store(real, Relaxed),
             Err(_) => {}
         }

@@ -146,7 +146,7 @@ impl Network {
         // This comes before the answer, upon which a peer that calls back says that it has.
         if is_peer {
             let location = &self.peer(theirs.from);
-            location.note_answer(theirs.port);
+            location.port.store(theirs.port, Relaxed);
             location.has_called.store(true, Relaxed);
         }
         link.send_value(&ours).await?;

@@ -2,24 +2,19 @@
 //! effort: a message is dropped if its link fails or is behind, so the caller must repeat what matters.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use warpsim_catalog::HostId;
 
 use crate::{Channel, DialError, Network, PeerConnection};
 
 /// How many messages may wait for one link.
 const QUEUE_LENGTH: usize = 32;
-
-/// So many links are opened at once, unless they take longer than this. A new leader dials a thousand hosts, and the first of those must
-/// not wait for the last, or they would begin to lead too.
-const DIALS: (usize, Duration) = (32, Duration::from_millis(25));
 
 /// What a [`Messenger`] reports about a peer.
 pub enum Delivery<M> {
@@ -36,7 +31,6 @@ pub struct Messenger<M> {
     idle_timeout: Box<dyn Fn() -> Duration + Send + Sync>,
     /// For each peer, the send queue of the link on which it was last heard.
     routes: Mutex<HashMap<HostId, mpsc::Sender<M>>>,
-    dials: Semaphore,
     deliver: Box<dyn Fn(HostId, Delivery<M>) + Send + Sync>,
 }
 
@@ -49,14 +43,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
         deliver: impl Fn(HostId, Delivery<M>) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (runtime, idle_timeout, deliver) = (Handle::current(), Box::new(idle_timeout), Box::new(deliver));
-        Arc::new(Self {
-            network,
-            runtime,
-            idle_timeout,
-            routes: Mutex::default(),
-            dials: Semaphore::new(DIALS.0),
-            deliver,
-        })
+        Arc::new(Self { network, runtime, idle_timeout, routes: Mutex::default(), deliver })
     }
 
     fn routes(&self) -> MutexGuard<'_, HashMap<HostId, mpsc::Sender<M>>> {
@@ -71,7 +58,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
             routes.insert(to, route.clone());
             let this = self.clone();
             self.runtime.spawn(async move {
-                match this.dial_in_turn(to).await {
+                match this.network.dial(to, Channel::Control, (this.idle_timeout)()).await {
                     Ok(link) => this.run_link(to, link, route, queue).await,
                     // A search of the peer's ports takes a while, and it has started and been heard meanwhile.
                     Err(_) if !this.routes()[&to].same_channel(&route) => {}
@@ -80,17 +67,6 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
             });
         }
         _ = routes[&to].try_send(message);
-    }
-
-    async fn dial_in_turn(&self, peer: HostId) -> Result<PeerConnection, DialError> {
-        let turn = self.dials.acquire().await;
-        let mut dial = pin!(self.network.dial(peer, Channel::Control, (self.idle_timeout)()));
-        let quick = tokio::time::timeout(DIALS.1, &mut dial).await;
-        drop(turn);
-        match quick {
-            Ok(outcome) => outcome,
-            Err(_) => dial.await,
-        }
     }
 
     /// Takes over a link that a peer has opened.

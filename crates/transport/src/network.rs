@@ -50,17 +50,8 @@ pub(crate) struct PeerLocation {
     pub is_searched: AtomicBool,
     /// Whether it has ever opened a link to this host.
     pub has_called: AtomicBool,
-    /// Whether it has been at that port, until that refuses a call.
-    pub has_answered: AtomicBool,
     /// When all its ports were last tried in vain.
     pub failed_scan: Mutex<Option<Instant>>,
-}
-
-impl PeerLocation {
-    pub fn note_answer(&self, port: u16) {
-        self.port.store(port, Relaxed);
-        self.has_answered.store(true, Relaxed);
-    }
 }
 
 impl Network {
@@ -121,14 +112,13 @@ impl Network {
         if known.as_ref().is_none_or(|known| known.line.name != line.name) {
             let own = (line.name == *own_name).then_some(self.interface.address);
             let address = PeerAddress::new(line.name.clone(), own, self.lookup_turn.clone());
-            let (is_searched, has_called, has_answered, failed_scan) = Default::default();
+            let (is_searched, has_called, failed_scan) = Default::default();
             let peer = PeerLocation {
                 line: line.clone(),
                 address,
                 port: known.map_or(line.ports[0], |known| known.port.load(Relaxed)).into(),
                 is_searched,
                 has_called,
-                has_answered,
                 failed_scan,
             };
             self.peers.write().expect("nothing panics with the lock").insert(host, peer.into());
