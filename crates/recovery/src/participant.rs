@@ -152,12 +152,15 @@ impl Participant {
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
     /// epoch before its first commit.
     pub fn suspicion(&self, config: &Config) -> Duration {
-        timeouts::suspicion(config.size) * self.stretch()
+        timeouts::suspicion(config.size) * self.stretch_by_failures()
+            + timeouts::for_crowding(self.crowding.with_leader())
     }
 
     /// Stretches a wait further, for a host that is more crowded than it allows for.
     pub fn patience_with(&self, host: HostId, usual: Duration) -> Duration {
-        usual * self.crowding.of(host).div_ceil(self.stretch())
+        usual
+            + timeouts::for_crowding(self.crowding.of(host))
+                .saturating_sub(timeouts::for_crowding(self.crowding.with_leader()))
     }
 
     /// Whether a host has been unheard for too long. Work gets on only while every working host runs, so those then have longer.
@@ -190,12 +193,15 @@ impl Participant {
 
     /// How many times as long as usual timeouts are.
     pub fn stretch(&self) -> u32 {
-        let by_failures = self.strain.saturating_sub(TOLERATED_VIEW_CHANGES);
-        self.crowding.with_leader().max(if self.orders.needs_paused_hosts {
+        self.stretch_by_failures().max(self.crowding.with_leader())
+    }
+
+    fn stretch_by_failures(&self) -> u32 {
+        if self.orders.needs_paused_hosts {
             MOST_STRETCH
         } else {
-            by_failures
-        })
+            self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
+        }
     }
 
     /// Whether epochs that failed have stretched them all the way.

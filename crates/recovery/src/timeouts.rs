@@ -16,6 +16,11 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
+/// What a wait grows by for a host that is crowded by this factor. Among few hosts, [`suspicion`] then grows by that factor.
+pub fn for_crowding(factor: u32) -> Duration {
+    suspicion(0) * factor.saturating_sub(1)
+}
+
 /// Whether these are so many that heartbeats alone would be slow to show a silent one, or to renew a lease.
 pub(crate) fn are_many(hosts: usize) -> bool {
     suspicion(hosts) > ANSWER * 2

@@ -74,7 +74,8 @@ impl Listener {
         let (welcome, latest_welcome) = watch::channel(welcome);
         let (inbox, strangers) = (context.clone(), Mutex::new(HashSet::new()));
         let (usual, host) = (timeouts::suspicion(context.config.locations.len()), context.clone());
-        let idle_timeout = move || usual * timeouts::LINK_FACTOR * host.crowding.load(Relaxed);
+        let idle_timeout =
+            move || (usual + timeouts::for_crowding(host.crowding.load(Relaxed))) * timeouts::LINK_FACTOR;
         let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
             Delivery::Message(message) => inbox.tell(Input::Message(peer, message)),
             Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),

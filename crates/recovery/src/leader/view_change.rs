@@ -63,7 +63,8 @@ impl ViewChange {
         let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
         let bytes = followers.values().map(|follower| follower.report.receipt().bytes).sum();
-        let limit = timeouts::INVENTORY * cx.me.crowding.own() + timeouts::to_receive(bytes);
+        let limit =
+            timeouts::INVENTORY + timeouts::for_crowding(cx.me.crowding.own()) + timeouts::to_receive(bytes);
         self.unlisted.clear();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
