@@ -19,7 +19,28 @@ A host woke about 300 times a second with nothing to do, at 30 to 60 µs each. 1
 
 These were not timed one by one on the forty runs, since a build took seven minutes. `scripts/weakened-rules crowding` shows what each rule of patience does in the simulation.
 
-All forty now end in 66 s with the right result, and one false recovery among them. Workers get 57% of the cores.
+All forty now end with the right result, and workers get 57% of the cores. Both trials shared their machine and its disk with many builds.
+
+| trial | in turn, s | launched at once, s | false recoveries | with `--workers 4` and no store, s |
+| --- | --- | --- | --- | --- |
+| first | 42 | 66 | 1 | |
+| second, with `68965da1` | 27 | 106 | 3 | 72 |
+
+So the aim of three times was met once and missed once. The false recoveries that are left were all of links that timed out, and none of a silent host.
+
+## A thousand hosts
+
+The same changes let spares sleep. A thousand hosts, of which about 150 work, ran on five cores that others used too. `763513f2` took 73 s to its first commit on six, and 59 s after its leader was killed.
+
+| | to the first commit, s | after the leader is killed, s | dials at the start; after the kill |
+| --- | --- | --- | --- |
+| with the changes above | 17.0, 16.3 | 17.8, 10.6 | 124,000; 44,000 |
+| `68965da1`: dials in turn, and fewer searches of ports | 16.9, 19.6, 19.1, 21.6 | 16.3, 12.3, over 70, 28.7 | 55,000; 15,000 |
+
+The second lost, and was removed. Two of its starts or more had a false alarm, perhaps because a probe waited its turn. One more run is left out, since another program took all its cores.
+The longest wait was not explained. But a crowded host then multiplied the 6 s that a thousand hosts wait anyway, up to 99 s, and it now adds 7.5 s at most.
+
+The aims of 15 s and 10 s are missed. Four to eight hosts still begin to lead before they hear the first, and each dials a thousand. Every spare still syncs every record.
 
 ## Options
 
