@@ -41,6 +41,7 @@ The second lost, and was removed. Two of its starts or more had a false alarm, p
 The longest wait was not explained. But a crowded host then multiplied the 6 s that a thousand hosts wait anyway, up to 99 s, and it now adds 7.5 s at most.
 
 A last run of the final code, in a build with assertions, took 21 s to its first commit, and five epochs and 37 s after a follower was killed. It was cut off at 110 s, before a commit had followed the leader's death.
+Another took 27 s, and 9 s and 31 s after the two kills. In that one, rival leaders went on for 20 s, and five sound hosts were evicted for being slow to list their disks.
 
 The aims of 15 s and 10 s are missed. Four to eight hosts still begin to lead before they hear the first, and each dials a thousand. Every spare still syncs every record.
 
