@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
-/// With fewer LPs than this for each, workers mostly wait for each other.
-const LPS_FOR_A_WORKER: usize = 256;
+use crate::arguments::Fidelity;
+use crate::point::Point;
+
 /// What a process needs, whatever its model.
 const PROCESS: Bytes = Bytes(32 << 20);
 
@@ -34,7 +35,12 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
-    pub fn fit(
+    pub fn fit(&self, point: &Point, waiting: usize, running: &[Resources]) -> Option<Resources> {
+        let workers_per_run = if point.fidelity == Fidelity::Flow { Some(1) } else { self.workers_per_run };
+        Self { workers_per_run, ..*self }.fit_size(point.useful_workers, point.footprint, waiting, running)
+    }
+
+    fn fit_size(
         &self,
         useful_workers: usize,
         footprint: Bytes,
@@ -57,11 +63,6 @@ impl Scheduler {
     }
 }
 
-/// How many workers a model of so many LPs can keep busy. Each needs one of its `segments` at least.
-pub(super) fn useful_workers(lps: usize, segments: usize) -> usize {
-    segments.min(lps / LPS_FOR_A_WORKER)
-}
-
 /// The machine's cores, or a job's if those are fewer.
 pub(super) fn cores() -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -77,6 +78,7 @@ pub(super) fn free_memory() -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::point::useful_workers;
 
     /// The workers of the runs that start at once, on 32 cores and 64 GiB.
     fn first_wave(runs: usize, lps: usize, gibibytes: u64) -> Vec<usize> {
@@ -87,7 +89,7 @@ mod tests {
         };
         let mut running = Vec::new();
         while running.len() < runs
-            && let Some(resources) = scheduler.fit(
+            && let Some(resources) = scheduler.fit_size(
                 useful_workers(lps, lps),
                 Bytes(gibibytes << 30),
                 runs - running.len(),
