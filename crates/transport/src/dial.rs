@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -22,7 +23,8 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left to itself, TCP keeps megabytes of a checkpoint in the network's queues, and the frames of each round wait
 /// behind them. So a bulk link has only about this much on its way, which still fills the path to a peer nearby.
 const BULK_IN_FLIGHT: usize = 128 << 10;
-const NEARBY: Duration = Duration::from_millis(5);
+/// A network with a shorter round trip empties its queues at once, and there the limit would only cost wake-ups.
+const NEARBY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Likewise if the port is silent, when each try takes a whole timeout.
@@ -250,7 +252,11 @@ impl Network {
         let socket = stream.get_ref().0.get_ref();
         let round_trip = round_trip::of(socket);
         self.note_round_trip(ours.to, round_trip);
-        if ours.channel == Channel::Bulk && round_trip.is_some_and(|round_trip| round_trip < NEARBY) {
+        if ours.channel == Channel::Bulk
+            && round_trip.is_some_and(|round_trip| {
+                NEARBY.contains(&round_trip) || std::env::var_os("L_SMALL").is_some()
+            })
+        {
             _ = sockopt::set_socket_send_buffer_size(socket, BULK_IN_FLIGHT);
         }
         let mut link = PeerConnection::new(stream.into(), self.counters.clone());

@@ -5,6 +5,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use crate::metrics::procfs::field;
@@ -19,6 +20,11 @@ pub const OUT_OF_MEMORY_STATUS: u8 = 12;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
+
+/// A block of this size has at least one whole huge page.
+const LARGE_BLOCK: usize = 4 << 20;
+
+static PREFERS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
@@ -46,13 +52,13 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
-        or_exit(unsafe { SharedOrSystem.alloc(layout) })
+        in_huge_pages(or_exit(unsafe { SharedOrSystem.alloc(layout) }), layout)
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: likewise.
-        or_exit(unsafe { SharedOrSystem.alloc_zeroed(layout) })
+        in_huge_pages(or_exit(unsafe { SharedOrSystem.alloc_zeroed(layout) }), layout)
     }
 
     #[inline]
@@ -66,6 +72,24 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: likewise.
         unsafe { SharedOrSystem.dealloc(pointer, layout) }
     }
+}
+
+/// Has this process's large blocks come in huge pages. A host fills several with each checkpoint, and frees them at once. See
+/// journal/cheap-losses.md.
+pub(crate) fn prefer_huge_pages() {
+    PREFERS_HUGE_PAGES.store(true, Relaxed);
+}
+
+#[inline]
+fn in_huge_pages(block: *mut u8, layout: Layout) -> *mut u8 {
+    if layout.size() >= LARGE_BLOCK && PREFERS_HUGE_PAGES.load(Relaxed) {
+        let before = block.addr() % rustix::param::page_size();
+        // SAFETY: the pages are mapped, and this advice changes none of their contents.
+        unsafe {
+            libc::madvise(block.wrapping_sub(before).cast(), before + layout.size(), libc::MADV_HUGEPAGE)
+        };
+    }
+    block
 }
 
 #[inline]
