@@ -252,10 +252,7 @@ impl Network {
         let socket = stream.get_ref().0.get_ref();
         let round_trip = round_trip::of(socket);
         self.note_round_trip(ours.to, round_trip);
-        if ours.channel == Channel::Bulk
-            && round_trip.is_some_and(|round_trip| {
-                NEARBY.contains(&round_trip) || std::env::var_os("L_SMALL").is_some()
-            })
+        if ours.channel == Channel::Bulk && round_trip.is_some_and(|round_trip| NEARBY.contains(&round_trip))
         {
             _ = sockopt::set_socket_send_buffer_size(socket, BULK_IN_FLIGHT);
         }

@@ -148,7 +148,7 @@ impl Coordinator {
             buckets: None,
             divided: None,
             stride: Stride::new(layout, &options.tuning),
-            window: Window::new(options.optimism, &options.tuning, host.has_peers() && std::env::var_os("L_TIMID").is_none()),
+            window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             ahead: Ahead::NONE,
             long_windows: LongWindows::new(options, host),
             imported: Key::MAX,

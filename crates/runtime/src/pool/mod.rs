@@ -99,11 +99,7 @@ impl WorkerPool {
             checkpoint,
             channels,
         } = config;
-        if std::env::var_os("L_SMALL").is_none()
-        // TRIAL
-        {
-            memory::prefer_huge_pages();
-        }
+        memory::prefer_huge_pages();
         let (seats, memory_kills) = (plan.workers(), memory::kills());
         let region = Region::create(seats)?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);

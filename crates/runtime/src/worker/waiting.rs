@@ -69,8 +69,7 @@ impl CorePolicy {
         let spin = match plan.has_peers() {
             false => SPIN_ALONE,
             true if is_network_slow => SPIN_ON_A_SLOW_NETWORK,
-            true => std::env::var("L_SPIN")
-                .map_or(SPIN_IN_A_CLUSTER, |it| Duration::from_micros(it.parse().unwrap())), // TRIAL
+            true => SPIN_IN_A_CLUSTER,
         };
         // A host that waits for other machines gains nothing by it (journal/more-machines.md).
         let pinned = (!plan.has_peers() || workers.all > plan.workers()).then_some(workers);
