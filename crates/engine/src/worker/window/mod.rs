@@ -69,7 +69,7 @@ pub(super) struct Window {
 impl Window {
     pub fn new(optimism: Optimism, tuning: &Tuning, has_peers: bool) -> Self {
         let boldness = if has_peers { AMONG_HOSTS } else { ALONE };
-        let trials = Trials::new(tuning.shortest_period, has_peers);
+        let trials = Trials::new(tuning, has_peers);
         Self {
             optimism,
             trials,

@@ -124,6 +124,19 @@ fn a_lone_hosts_window_shuts_within_two_rounds_of_a_burst() {
 }
 
 #[test]
+fn so_does_a_clusters_on_a_fast_network_but_not_on_a_slow_one() {
+    let stays_open = |compresses| {
+        let tuning = Tuning { compresses, ..Tuning::default() };
+        let (mut window, mut run) = (Window::new(Optimism::Auto, &tuning, true), no_rounds());
+        run_rounds(&THIN, 100, &mut window, &mut run);
+        assert!(window.is_open());
+        run_rounds(&DENSE, 2, &mut window, &mut run);
+        window.is_open()
+    };
+    assert_eq!([false, true].map(stays_open), [false, true]);
+}
+
+#[test]
 fn a_lone_host_soon_repeats_a_first_trial_that_was_lost_to_a_stall() {
     let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), false), no_rounds());
     run.pace.elapsed += 50_000_000;

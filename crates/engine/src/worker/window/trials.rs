@@ -4,9 +4,8 @@
 //! traffic and the machines, so both settings are timed, and the window stays open only if the run is faster so. Now and
 //! then the other is given a new trial, but so seldom that trials take little of the time.
 
-use std::time::Duration;
-
 use super::period::{Period, RECENT};
+use crate::round::options::Tuning;
 use crate::worker::choice::Backoff;
 
 /// Speculation is not tried if a lone host's busiest worker has so many events in a round. Nor is it in a cluster if each
@@ -14,6 +13,8 @@ use crate::worker::choice::Backoff;
 const AMPLE: f64 = 128.0;
 /// A lone host's window shuts at once if that worker has so many in a lookahead.
 const BURST: f64 = 2.0 * AMPLE;
+/// So does that of a cluster on a fast network with so many, which take longer than an exchange.
+const BURST_AMONG_HOSTS: f64 = 2.0 * BURST;
 /// A cluster makes no trial with so many, however long workers wait. They then wait for a slower host, which speculation slows further.
 const PLENTY: f64 = 2048.0;
 
@@ -21,6 +22,8 @@ const PLENTY: f64 = 2048.0;
 pub(super) struct Trials {
     pub is_open: bool,
     has_peers: bool,
+    /// How many events in a lookahead shut the window at once, if any do.
+    burst: Option<f64>,
     /// The least time that a period takes, in nanoseconds.
     shortest_period: f64,
     /// The run's totals when the setting last changed, and when the period that is being timed began.
@@ -43,8 +46,14 @@ struct Record {
 }
 
 impl Trials {
-    pub fn new(shortest_period: Duration, has_peers: bool) -> Self {
-        Self { shortest_period: shortest_period.as_nanos() as f64, has_peers, ..Self::default() }
+    pub fn new(tuning: &Tuning, has_peers: bool) -> Self {
+        let burst = if has_peers { (!tuning.compresses).then_some(BURST_AMONG_HOSTS) } else { Some(BURST) };
+        Self {
+            shortest_period: tuning.shortest_period.as_nanos() as f64,
+            has_peers,
+            burst,
+            ..Self::default()
+        }
     }
 
     /// Takes the run's totals after a round, and may open or shut the window, whose `width` is that of when it was last open.
@@ -67,7 +76,7 @@ impl Trials {
 
     /// Takes the events that the busiest worker has just had in a lookahead. A trial would take too long to see a burst.
     pub fn shut_in_a_burst(&mut self, now: Period, busiest: f64) {
-        if self.is_open && !self.has_peers && busiest > BURST {
+        if self.is_open && self.burst.is_some_and(|burst| busiest > burst) {
             self.switch(now);
         }
     }
