@@ -65,3 +65,37 @@ So replay is the only way near the aim, and only if it is shared. It was not bui
 Survivors would need a consistent cut without the dead host, and would have to take over blocks while they run. At one loss in ten minutes it would gain about 3%.
 
 Left in a checkpoint: serialising, which is bound by cache misses and by variable-length integers (0.09 s), LZ4 (0.04 s), and the kernel's fresh pages for three files and four buffers (0.11 s).
+
+## Again, with links that are kept
+
+The aims were 0.8, 0.65 and 0.4 of the speed, with one of the eight hosts lost every 10, 5 and 2 s. **All three are missed.** Three runs each on a quiet 32-core machine, with the four cases side by side on eight cores each, and stopped at 36 s:
+
+| a loss every | never | 10 s | 5 s | 2 s |
+| --- | --- | --- | --- | --- |
+| wall time, s, or the share that was committed | 18.4, 17.4, 17.2 | 27.0, 26.4, 25.8 | over 36, 35.3, 34.4 | 36%, 44%, 47% |
+| speed that is left | | 0.68, 0.66, 0.67 | 0.44 or more, 0.49, 0.50 | 0.18, 0.21, 0.23 |
+| 763513f2's, in one earlier run | | 0.74 | 0.52 | 0.13 |
+
+Every result was right, and nothing that had been committed was computed again. The run without losses has become quicker, with two checkpoints and [no gateway](own-sockets.md), so the same cost of a loss is now a larger share.
+
+Where a loss's time goes, from a profile of six hosts that lost one every 5 s, before these changes:
+
+| | seconds for each loss |
+| --- | --- |
+| work since the last recorded checkpoint: half an interval, and the time that one takes to be recorded | 2.3 |
+| checkpoints: 1.5 of them, at 0.6 s | 0.9 |
+| reading and fetching the checkpoint | 0.2 to 0.4 |
+| building LPs from it | about 0.3 |
+| noticing, planning, new processes and new links | under 0.1 |
+
+So it is nearly all the cost of a checkpoint, and the interval that this sets. About half of that was in the host's own process, mostly in faults on fresh pages and in wake-ups.
+
+| change | what it gains by itself |
+| --- | --- |
+| Huge pages for the host's large buffers, and no limit on a copy's socket buffer where the round trip is under 50 µs: kept | The host's part of a checkpoint fell from 0.16 s of processor time to 0.12, in two pairs of runs. They were timed only together. The worker's pause stays 0.18 s. |
+| Links that are kept | Nothing with eight hosts. With 64, a hundredth of the dials. |
+| Keeping the workers' processes: not built | Under 0.1 s. They would need a way to drop a heap that a killed worker may have left in any state. |
+| Going back from a copy in memory: not built | A survivor reads its file from the page cache, in an estimated 0.04 s. A copy would hold that much memory for ever, and would hide a damaged file until it is the last one. |
+| Timing a checkpoint just before the next loss, where losses are regular: not built | On paper it reaches the aims, but only because the test kills at a fixed period. |
+
+A lost host's share already goes whole to a spare, if there is one. The aims still need survivors that do not go back, as above. That has become easier, since a parcel refers to nothing outside itself and so can be kept and sent again.

@@ -34,7 +34,7 @@ What is left beyond that is not the links': events run a tenth slower, and a hos
 | --- | --- | --- |
 | as they are | 8.8 | 0 |
 | 32-bit columns, each in as many whole bytes as it needs (tried first) | 7.5 | 2.5 |
-| **64-bit columns that lose their constant bits** | 5.0 | about 2 |
+| **64-bit columns that lose their constant bits** | 5.0 | 2, in a prototype |
 | sorted by link, then coded: kept for slow networks | 3.1 | 21 |
 
 The same coder now serves envelopes. It uses `pext` and `pdep` where they are quick, and shifts elsewhere, with the same bytes.
@@ -57,5 +57,37 @@ Received parcels are now sorted for their blocks as they come, while they are in
 Workers are killed at any byte, so a stream ends in half a record, and nobody knows how much of it the peer's workers have read. The next epoch begins with signed greetings, and each end skips all that comes before the other's.
 Its keys depend on the epoch's id and on a random number from each end. So an old epoch's bytes are skipped, and could not be opened if they were not. An epoch gets a socket only once the last one's workers have been reaped, and dials afresh if that takes long.
 
+A link is kept for one incarnation of its peer. After an edit of the hosts file, a host's number may be another machine's while the old one still runs.
+
+| 64 hosts on six cores, one run each | dials, before | after | MB sent until all have resumed, before | after |
+| --- | --- | --- | --- | --- |
+| a follower is killed | 5,163 | 50 | 15.8 | 3.3 |
+| the leader is killed | 6,487 | 2,404 | 23.5 | 4.6 |
+
+The time to resume was about a second either way. What is left after the leader's death is the search for a new one.
+
 Heartbeats on these links needed the host's process to write and read them. It now asks the kernel whether the peer's kernel still answers, and keepalive probes cover an idle link.
 So a busy peer can't break a link. A frozen one is found by its leader, as it always was, and sooner than by a link. A second connection for heartbeats would have doubled the handshakes.
+
+**A wrong guess:** that a live kernel answers every probe. A test whose peer read nothing was taken for unreachable. Linux answers only two probes of a closed window in a second, and the next one comes after twice the pause. So one such probe may now go unanswered.
+
+**An old hang** showed when the seeded simulation's dice changed. A worker whose `finish` has panicked stops stealing. On several hosts a solo round can follow, whose other tasks nobody then ran. The rule now holds only in full rounds.
+
+## A training step: missed
+
+`step-16k` to 400 ms was to take at most 1.3 times as long on four hosts. These are on a quiet 32-core machine, at "Trial: hosts speculate as a lone one does". A *burst* is a round of over 5,000 events, of which there are 6,000.
+
+| | wall time, s | in bursts | in thin rounds, checkpoints and moves |
+| --- | --- | --- | --- |
+| one host | 7.74 (a disturbed run), 5.00, 4.22 | 2.6 to 2.8 | 1.0 to 1.7 |
+| four, before any of this, on another such machine | 11.11, 9.92, 9.94 | | |
+| four | 8.52, 8.08, 8.47 | 3.9 to 4.3 | 3.3 to 3.8 |
+| … whose workers spin for 5 ms, and not 0.1: removed | 8.73, 8.59, 6.70 | 3.4 to 4.5 | 2.5 to 3.5 |
+| … and that speculate only where a lone host would | 7.57, 7.33, 6.86 | 3.5 to 3.6 | 2.5 to 3.2 |
+| … or never | 6.54, 6.41, 6.92 | 3.0 to 3.1 | 2.6 to 3.1 |
+
+In all but two of those runs, 6.70 and 6.86, the leader saw that one host would be quicker, and moved the run there. That came too late to pay within 400 ms.
+Bursts can run at 1.15 times one host's time, if the window is shut. So on a fast network it now shuts at once in a burst, as a lone host's does. That rule alone has not been timed on a quiet machine.
+
+**What stands in the way** is the thin rounds. A lone host closes one in a few microseconds, or covers thousands in a long window. An exchange takes three of a host's rounds, a system call for each link and the loopback's TCP: 70 µs or more, 43,000 times.
+The next thing to try is that the worker which closes a thin round serves the links itself, with no round in between.

@@ -148,12 +148,13 @@ impl Work {
             let (network, kept) = (self.context.network().clone(), self.context.event_links.clone());
             let mesh = Mesh { network, kept, epoch: self.plan.epoch.0, timeout: self.link_timeout };
             let (opened, link) = oneshot::channel();
+            let incarnation = self.plan.member(host).expect("it works").incarnation;
             let blame = move |failure| match failure {
                 LinkFailure::Closed => Failure::Disconnected(host),
                 LinkFailure::Unreachable => Failure::Unreachable(host),
             };
             self.subtasks.spawn(async move {
-                let link = mesh.open(id).await.map_err(blame)?;
+                let link = mesh.open(id, incarnation).await.map_err(blame)?;
                 let failure = mesh.watch(&link);
                 _ = opened.send(link);
                 Err(blame(failure.await))

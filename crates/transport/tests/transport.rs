@@ -61,7 +61,7 @@ async fn dial(mesh: Mesh) -> Result<(), DialError> {
 /// Both ends of the link between two hosts, in an epoch.
 async fn begin_epoch(meshes: &[Mesh; 2], epoch: u64) -> [EventLink; 2] {
     let [caller, callee] = meshes.clone().map(|mesh| Mesh { epoch, ..mesh });
-    tokio::try_join!(caller.open((HostId(1), 0)), callee.open((HostId(0), 0))).unwrap().into()
+    tokio::try_join!(caller.open((HostId(1), 0), 0), callee.open((HostId(0), 0), 0)).unwrap().into()
 }
 
 /// The link's socket, as a worker has it.
@@ -99,8 +99,8 @@ async fn ends_that_are_in_different_epochs_do_not_link_up_until_they_are_in_one(
     let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
     let (caller, callee) = (&meshes[0], Mesh { epoch: 2, ..meshes[1].clone() });
     tokio::select! {
-        _ = caller.open((HostId(1), 0)) => panic!("the caller has stopped waiting"),
-        _ = callee.open((HostId(0), 0)) => panic!("the callee has stopped waiting"),
+        _ = caller.open((HostId(1), 0), 0) => panic!("the caller has stopped waiting"),
+        _ = callee.open((HostId(0), 0), 0) => panic!("the callee has stopped waiting"),
         () = tokio::time::sleep(Duration::from_millis(600)) => {}
     }
     let [caller, callee] = begin_epoch(&meshes, 3).await;
@@ -137,6 +137,16 @@ async fn a_link_that_its_peer_closes_fails_at_once_and_the_next_epoch_has_anothe
 }
 
 #[tokio::test]
+async fn an_epoch_does_not_use_the_link_to_a_peers_former_incarnation() {
+    let pair = Pair::new();
+    let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+    let old = stream_of(&begin_epoch(&meshes, 1).await[0]);
+    let (new, _) =
+        tokio::try_join!(meshes[0].open((HostId(1), 0), 1), meshes[1].open((HostId(0), 0), 0)).unwrap();
+    assert_ne!(old.local_addr().ok(), stream_of(&new).local_addr().ok());
+}
+
+#[tokio::test]
 async fn a_peer_that_is_too_busy_to_read_is_not_unreachable() {
     let pair = Pair::new();
     let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
@@ -155,7 +165,7 @@ async fn a_peer_that_is_connected_but_silent_is_unreachable() {
     let pair = Pair::new();
     pair.listener("a").await;
     let mesh = Mesh { timeout: Duration::from_millis(200), ..pair.mesh(0, "a") };
-    assert_eq!(mesh.open((HostId(1), 0)).await.err(), Some(LinkFailure::Unreachable));
+    assert_eq!(mesh.open((HostId(1), 0), 0).await.err(), Some(LinkFailure::Unreachable));
 }
 
 #[tokio::test]

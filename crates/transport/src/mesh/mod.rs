@@ -66,10 +66,11 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Returns a link once the peer has begun this epoch too.
-    pub async fn open(&self, id: LinkId) -> Result<EventLink, LinkFailure> {
+    /// Returns a link once the peer has begun this epoch too. A link to another `incarnation` of it is not used, since
+    /// that may still run, on a machine that has had its line in the hosts file.
+    pub async fn open(&self, id: LinkId, incarnation: u64) -> Result<EventLink, LinkFailure> {
         match self.network.me() < id.0 {
-            true => self.call(id).await,
+            true => self.call(id, incarnation).await,
             false => timeout(self.timeout * 2, self.answer(id)).await.map_err(|_| LinkFailure::Unreachable),
         }
     }
@@ -84,12 +85,17 @@ impl Mesh {
         }
     }
 
-    async fn call(&self, id: LinkId) -> Result<EventLink, LinkFailure> {
+    async fn call(&self, id: LinkId, incarnation: u64) -> Result<EventLink, LinkFailure> {
         for _ in 0..TRIES {
-            let socket = match self.kept.get(id).filter(|socket| socket.is_sound()) {
+            let socket = match self
+                .kept
+                .get(id)
+                .filter(|it| it.dialled.get() == Some(&incarnation) && it.is_sound())
+            {
                 Some(socket) => socket,
                 None => self.dial(id).await?,
             };
+            _ = socket.dialled.set(incarnation);
             match self.begin_epoch(id, socket).await {
                 Err(LinkFailure::Closed) => {}
                 outcome => return outcome,

@@ -31,6 +31,8 @@ pub(super) struct EventSocket {
     pub stream: TcpStream,
     /// It comes from the TLS handshake, and only the two ends know it.
     pub secret: [u8; 32],
+    /// The life of the peer that this host has dialled, if it has.
+    pub dialled: OnceLock<u64>,
     /// The epoch that uses the socket holds this.
     pub turn: Arc<Mutex<()>>,
 }
@@ -43,7 +45,7 @@ impl EventSocket {
         sockopt::set_tcp_keepcnt(&stream, MOST_PROBES)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         hang_ups.listen_to(&stream);
-        Ok(Self { stream, secret, turn: Arc::default() })
+        Ok(Self { stream, secret, dialled: OnceLock::new(), turn: Arc::default() })
     }
 
     /// Whether it is as good as a new one.
