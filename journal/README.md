@@ -48,6 +48,8 @@ Some things that the entries take for granted:
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
+- [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
+- [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
@@ -101,6 +103,7 @@ Some things that the entries take for granted:
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
+- [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.
 
@@ -148,6 +151,7 @@ Some things that the entries take for granted:
 - [One test of overload](one-test-of-overload.md), which replaces the detectors of the last three entries; and a default window that leaves out no fault.
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
 - [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
+- [Estimates by flows](flow-tier.md): a flow for each phase of a collective, and one rank for each team.
 - [The report](report.md): a million links on one page that opens offline.
 - [Documents that can't go stale](documents.md): the tests type the guides' commands, and compare what they print.
 
