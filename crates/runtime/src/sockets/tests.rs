@@ -26,6 +26,7 @@ fn frame(length: usize, last: u8) -> Vec<u8> {
 fn receive(transport: &mut WorkerTransport) -> Vec<u8> {
     let mut frame = Vec::new();
     while !transport.receive(CHANNEL, &mut frame) {
+        assert!(!transport.sockets.of(CHANNEL).incoming.lock().is_forged);
         transport.wait();
     }
     frame

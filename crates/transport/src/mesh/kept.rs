@@ -5,10 +5,13 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::Notify;
+use warpsim_catalog::HostId;
 
-use super::LinkId;
 use super::socket::{EventSocket, HangUps};
 use crate::PeerConnection;
+
+/// A peer, and a link's place among those to it.
+pub type LinkId = (HostId, u8);
 
 /// The newest link of each name. One is closed when neither this nor an epoch has it.
 #[derive(Default)]

@@ -12,28 +12,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use greeting::Keys;
-pub use kept::KeptLinks;
+pub use kept::{KeptLinks, LinkId};
 use socket::EventSocket;
+pub use socket::LinkFailure;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
-use warpsim_catalog::HostId;
 
 use crate::{Channel, DialError, Network};
 
 /// A peer that has yet to begin the epoch closes the links that its last one has no use for. So one is tried this often.
 const TRIES: usize = 4;
-
-/// A peer, and a link's place among those to it.
-pub type LinkId = (HostId, u8);
-
-/// How a link of a [`Mesh`] ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LinkFailure {
-    /// The peer closed it, so the network between the two works.
-    Closed,
-    /// It could not be opened, or fell silent.
-    Unreachable,
-}
 
 /// One epoch's use of a link: a socket that never blocks, and whose next byte each way is that epoch's first.
 ///

@@ -16,7 +16,6 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, Notify};
 
-use super::LinkFailure;
 use crate::PeerConnection;
 use crate::tcp_info::TcpInfo;
 
@@ -25,6 +24,15 @@ const CHECKS: u32 = 5;
 /// The kernel probes an idle link at the shortest interval that it can, and gives up as late as it can.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const MOST_PROBES: u32 = 127;
+
+/// How a link of a [`Mesh`](crate::Mesh) ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkFailure {
+    /// The peer closed it, so the network between the two works.
+    Closed,
+    /// It could not be opened, or fell silent.
+    Unreachable,
+}
 
 pub(super) struct EventSocket {
     /// The host's threads do not poll it, or every frame would wake one.
