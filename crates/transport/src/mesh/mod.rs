@@ -12,28 +12,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use greeting::Keys;
-pub use kept::KeptLinks;
+pub use kept::{KeptLinks, LinkId};
 use socket::EventSocket;
+pub use socket::LinkFailure;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
-use warpsim_catalog::HostId;
 
 use crate::{Channel, DialError, Network};
 
 /// A peer that has yet to begin the epoch closes the links that its last one has no use for. So one is tried this often.
 const TRIES: usize = 4;
-
-/// A peer, and a link's place among those to it.
-pub type LinkId = (HostId, u8);
-
-/// How a link of a [`Mesh`] ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LinkFailure {
-    /// The peer closed it, so the network between the two works.
-    Closed,
-    /// It could not be opened, or fell silent.
-    Unreachable,
-}
 
 /// One epoch's use of a link: a socket that never blocks, and whose next byte each way is that epoch's first.
 ///
@@ -66,10 +54,11 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Returns a link once the peer has begun this epoch too.
-    pub async fn open(&self, id: LinkId) -> Result<EventLink, LinkFailure> {
+    /// Returns a link once the peer has begun this epoch too. A link to another `incarnation` of it is not used, since
+    /// that may still run, on a machine that has had its line in the hosts file.
+    pub async fn open(&self, id: LinkId, incarnation: u64) -> Result<EventLink, LinkFailure> {
         match self.network.me() < id.0 {
-            true => self.call(id).await,
+            true => self.call(id, incarnation).await,
             false => timeout(self.timeout * 2, self.answer(id)).await.map_err(|_| LinkFailure::Unreachable),
         }
     }
@@ -84,12 +73,17 @@ impl Mesh {
         }
     }
 
-    async fn call(&self, id: LinkId) -> Result<EventLink, LinkFailure> {
+    async fn call(&self, id: LinkId, incarnation: u64) -> Result<EventLink, LinkFailure> {
         for _ in 0..TRIES {
-            let socket = match self.kept.get(id).filter(|socket| socket.is_sound()) {
+            let socket = match self
+                .kept
+                .get(id)
+                .filter(|it| it.dialled.get() == Some(&incarnation) && it.is_sound())
+            {
                 Some(socket) => socket,
                 None => self.dial(id).await?,
             };
+            _ = socket.dialled.set(incarnation);
             match self.begin_epoch(id, socket).await {
                 Err(LinkFailure::Closed) => {}
                 outcome => return outcome,
