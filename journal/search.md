@@ -41,6 +41,7 @@ The search in [the guide](../docs/screening.md#a-thousand-designs) has 1,404 com
 | --- | --- |
 | release, with the first flow tier, in which each rank acts for itself | about 7,500, from a sample of four. The whole was stopped after 25 estimates. |
 | with checks on, once one rank acts for its team | 779, for all of it |
+| release, likewise | 613, in 273 s and 119 MB |
 
 The aim of ten minutes on 32 cores allows 19,200. It was not run on 32 cores. The page has 2.8 MB. Chromium drew it in 4 to 7 s on those cores, and a filter took 0.2 to 0.3 s.
 Its three finalists were not run as packets: with 16 layers they were forecast at 22,000 to 33,000 core-seconds. In the guide's small search the finalists' errors were −9%, −1% and −18%.
