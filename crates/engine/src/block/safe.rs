@@ -48,7 +48,10 @@ impl<M: Model> Turn<'_, M> {
     /// Runs the next quantum or event before `horizon`, if there is one. All that it ran is before the key that it returns.
     #[inline(always)]
     pub(super) fn run_next_before(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
-        let in_run = horizon.min(self.worker.last_real.next());
+        // LPs are advanced only through whole instants.
+        let last = self.worker.last_real;
+        let in_run =
+            horizon.min(if self.model.advancer().is_some() { Key::at(last.time()) } else { last.next() });
         match self.run_quantum(in_run) {
             Taken::Quantum(limit) => Ok(Some(limit)),
             Taken::Nothing if in_run == horizon => Ok(None),
@@ -99,7 +102,7 @@ impl<M: Model> Turn<'_, M> {
         let upcoming = block.calendar.upcoming();
         let ahead = |places: usize| upcoming.get(upcoming.len().wrapping_sub(places + 1));
         fetch_ahead(self.model, ahead, &block.lps, block.ids.start);
-        activity.processed += 1;
+        activity.processed += u64::from(!envelope.key.is_wake_up());
         effects.keeps_observations = certainty == Certainty::Speculative;
         let output = if effects.keeps_observations { discarded } else { &mut ledger.output };
         let (index, call) = (block.index(envelope.to), &mut Call { model: self.model, effects, output });

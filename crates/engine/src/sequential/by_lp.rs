@@ -36,9 +36,9 @@ impl<M: Model> Sequential<'_, M> {
         let pages = self.queue.take_before(end);
         let tickets = sort(&pages, now, self.lps.len());
         let mut failure: Option<(Key, Box<Diagnostic>)> = None;
-        // What the LP whose turn it is has scheduled for itself within the stretch.
-        let mut own = BTreeMap::<Key, Envelope<M::Event>>::new();
-        let mut place = 0;
+        // What the LP whose turn it is has scheduled for itself within the stretch. Two wake-ups may have one key.
+        let mut own = BTreeMap::<(Key, u64), Envelope<M::Event>>::new();
+        let (mut place, mut serial) = (0, 0);
         loop {
             let next = tickets.get(place).map(|&(_, next)| next);
             let is_first =
@@ -56,7 +56,11 @@ impl<M: Model> Sequential<'_, M> {
                 self.effects.clear();
             }
             self.apply_effects(|queue, sent| match sent.key.time() < end {
-                true => assert!(sent.to == envelope.to && own.insert(sent.key, *sent).is_none()),
+                true => {
+                    assert!(sent.to == envelope.to, "an event has beaten the least delay");
+                    serial += 1;
+                    own.insert((sent.key, serial), *sent);
+                }
                 false => queue.push(*sent),
             });
         }

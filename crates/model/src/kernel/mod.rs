@@ -5,7 +5,6 @@
 mod buckets;
 mod early;
 mod effects;
-mod itinerary;
 mod lists;
 mod narrow;
 mod places;
@@ -18,7 +17,6 @@ mod vectors;
 pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
-pub use itinerary::{Itinerary, Thread};
 pub(crate) use lists::{TRAP, UNFILED};
 pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
 pub(crate) use narrow::{LazyKey, packet_event};
@@ -27,10 +25,10 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
-pub(crate) use stubs::sort_few;
+pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_track};
 pub use vectors::{only_with_avx512, with_avx2};
 
-pub use crate::context::{Call, context, has_tally_panicked, move_to, quantum};
+pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
@@ -40,6 +38,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
+pub use crate::wires::packets::{PacketRoom, packets};
 pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.

@@ -102,6 +102,7 @@ impl View<'_> {
         let errors_key = if links.given.bit_error_rate > 0.0 { "links.bit_error_rate" } else { "links.slow" };
         let goes_back = network.nic.as_ref().is_some_and(|nic| !nic.is_selective)
             && self.spreading() != Spreading::Pinned;
+        let has_weights = network.ethernet.as_ref().is_some_and(|it| it.switch.class_weights.is_some());
         let spots = [
             (links.given.loss > 0.0, "links.loss", "packets that links corrupt"),
             (has_errors, errors_key, "packets that links corrupt"),
@@ -109,6 +110,7 @@ impl View<'_> {
             (goes_back, "transport.recovery", "go-back-N where packets overtake each other"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),
             (network.forest.len() > 0, "router.reduction", "switches that reduce"),
+            (has_weights, "router.class_weights", "classes that share by weight"),
             (!network.deadlock.is_rule_built_in, "routing.kind", "a routing rule of your own"),
             (network.routing.waypoints_from < u64::MAX, "routing.kind", "packets that go by waypoints"),
             (!network.probes.is_empty(), "output.probes", "probes, since it has no queues to sample"),

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Event, Impossible, LpId, Model};
 
 use super::order::Order;
 use crate::block::calendar::sorting::Ticket;
@@ -59,7 +59,7 @@ pub(super) struct Run<'a, M: Model> {
     /// How many alarms have run that had no place.
     pub alarms: usize,
     pub totals: &'a mut Totals,
-    /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
+    /// How many of the events are counted otherwise: credits that were recalled.
     pub recalled: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Bug)>,
@@ -188,11 +188,12 @@ impl<M: Model> Run<'_, M> {
         Ok(())
     }
 
-    /// The same for a batch at an LP, whose sends were made at the times of these `departures`.
+    /// The same for a call that has advanced an LP.
     #[inline(never)]
-    pub fn attend_to_batch(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
-        self.call.effects.quantum.needs_attention = false;
-        for (sent, &time) in self.call.effects.sends.iter().zip(departures) {
+    pub fn attend_to_advance(&mut self, lp: LpId) -> Result<(), Impossible> {
+        let effects = &mut *self.call.effects;
+        effects.quantum.needs_attention = false;
+        for (sent, time) in effects.sends.iter().zip(effects.departures.drain(..)) {
             self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
         }
         self.sort_out_effects();
@@ -229,7 +230,7 @@ impl<M: Model> Run<'_, M> {
         self.events.push(envelope);
     }
 
-    /// After a failure in a hop or a visit. The handler might have failed otherwise, or not at all, and no state is kept
+    /// After a failure in a hop, or in advancing an LP. The handler might have failed otherwise, or not at all, and no state is kept
     /// to try it on. So GVT must not pass any of these events.
     #[cold]
     pub fn abandon(&mut self) {
@@ -247,7 +248,7 @@ impl<M: Model> Run<'_, M> {
         let effects = &mut *self.call.effects;
         effects.clear();
         effects.quantum.early.recalled.clear();
-        (effects.departures, effects.quantum.needs_attention) = (None, false);
+        effects.quantum.needs_attention = false;
     }
 
     /// Describes the handler's failure at the event in hand. Only earlier events still matter, since one of them may fail too.

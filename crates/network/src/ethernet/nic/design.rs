@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
 use super::ready::Shape;
+use crate::balancing::{self, LoadBalancing};
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::endpoint::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::ethernet::frame::Frame;
@@ -14,7 +15,8 @@ use crate::ids::EndpointId;
 use crate::link_layer::link::{LinkKind, Tier};
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::scenario::kinds::Kinds;
-use crate::scenario::{Connections, LoadBalancing, RouterKind, Scenario};
+use crate::scenario::registry::KindChoice;
+use crate::scenario::{Connections, RouterKind, Scenario};
 use crate::transports::{Retransmission, TransportProtocol};
 
 const KEYS: Keys = Keys("transport");
@@ -41,6 +43,8 @@ pub struct NicDesign {
     /// Whether only lost packets are sent again; and if so, whether one counts as lost once a later one has arrived.
     pub is_selective: bool,
     pub takes_gaps_for_losses: bool,
+    /// Whether NICs can have [steady](super::steady) stretches.
+    pub has_steady_stretches: bool,
     pub shape: Shape,
     profiles: Vec<Profile>,
     ladder: Ladder,
@@ -51,11 +55,13 @@ pub struct NicDesign {
     /// What it needs, and the window, on the longest path from the fastest link.
     pub needs: Needs,
     pub window: Bytes,
-    pub load_balancing: LoadBalancing,
+    pub(crate) load_balancing: LoadBalancing,
     pub entropies: u32,
     /// For how long REPS keeps to the entropies that it knows, after a timeout.
     pub freeze: Time,
     pub ack_every: u32,
+    /// The size of a full packet.
+    pub full_bytes: u32,
     pub max_retries: u16,
     /// After so many timeouts, go-back-N watches a packet's last try. With few retries it does not, as with credits.
     pub watch_after: Option<u16>,
@@ -76,6 +82,7 @@ pub struct NicDesign {
 }
 
 /// What a connection takes from its path.
+#[derive(Clone, Copy, Portable)]
 pub struct Terms {
     /// That of its longest way, which its timeout allows for.
     pub slowest_round_trip: Time,
@@ -144,8 +151,11 @@ impl NicDesign {
         let (protocol, retransmission) = (transport.family(), transport.retransmission(given));
         let is_selective = retransmission != Retransmission::GoBackN;
         let keeps_within_window = retransmission == Retransmission::SelectiveWithinWindow;
-        let load_balancing = given.load_balancing.unwrap_or(transport.load_balancing());
-        let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
+        let chosen = given.load_balancing.clone().unwrap_or(KindChoice::named(transport.load_balancing()));
+        let (balancer, keys) = Kinds::installed().balancers.select(&chosen.table, balancing::KEYS)?;
+        let load_balancing = (balancer.build)(&keys)?;
+        let (packet, is_sprayed) =
+            (parts.transport.largest_packet(), !matches!(load_balancing, LoadBalancing::Ecmp));
         let links_of_flow = if is_sprayed { parts.planes.into() } else { 1 };
         let given_window = given
             .window
@@ -201,7 +211,7 @@ impl NicDesign {
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
-        if given.freeze_for.is_some() && load_balancing != LoadBalancing::Reps {
+        if given.freeze_for.is_some() && !matches!(load_balancing, LoadBalancing::Reps) {
             inputs.ignore("transport.freeze_for", "the load balancing is not \"reps\"");
         }
         let entropies = KEYS.within("entropies", given.entropies.unwrap_or(ENTROPIES), 1..=ENTROPIES)?;
@@ -222,11 +232,13 @@ impl NicDesign {
         };
         let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
         let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
-        let ack_every = transport.ack_every(given);
+        let ack_every =
+            KEYS.within("ack_every", transport.ack_every(given), Bytes(1)..=LARGEST_WINDOW)?.0 as u32;
         Ok(Self {
             protocol,
             is_selective,
             takes_gaps_for_losses: keeps_within_window && !is_sprayed && parts.routing.keeps_flows_together(),
+            has_steady_stretches: is_selective && needs.grants.is_none(),
             shape: Shape {
                 planes: parts.planes,
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),
@@ -241,7 +253,8 @@ impl NicDesign {
             load_balancing,
             entropies: entropies as u32,
             freeze: KEYS.delay("freeze_for", given.freeze_for.unwrap_or(DEFAULT_FREEZE))?,
-            ack_every: KEYS.within("ack_every", ack_every, Bytes(1)..=LARGEST_WINDOW)?.0 as u32,
+            ack_every,
+            full_bytes: packet,
             max_retries,
             watch_after: (u64::from(max_retries) >= DEFAULT_RETRIES).then_some(max_retries),
             max_trims: KEYS.within("max_trims", max_trims, 0..=u64::from(u32::MAX) - 1)? as u32,
@@ -341,7 +354,7 @@ impl NicDesign {
     /// Whether a flow's packets go into all planes.
     #[inline(always)]
     pub fn is_sprayed(&self) -> bool {
-        self.load_balancing != LoadBalancing::Ecmp
+        !matches!(self.load_balancing, LoadBalancing::Ecmp)
     }
 }
 

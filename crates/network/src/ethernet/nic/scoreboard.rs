@@ -11,20 +11,33 @@ use super::packet_set::PacketSet;
 use super::send_queue::SendQueue;
 use crate::ethernet::frame::{Flag, Frame, serial_difference};
 
-/// The least room for records, once there is one.
+/// So many records need no allocation.
 const FIRST_RECORDS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Scoreboard {
-    /// A ring, whose length is a power of two, with each packet that has been sent from the first unacknowledged one on.
-    #[serde(with = "warpsim_model::in_bulk")]
-    records: Vec<Record>,
+    /// Of each packet that has been sent, from the first unacknowledged one on.
+    records: Ring,
     arrived: PacketSet,
     /// No packet before this one is outstanding for the first time.
     oldest_new: u32,
     /// Once it has lost a packet.
     losses: Option<Box<Losses>>,
+}
+
+/// Its length is a power of two.
+#[derive(Debug, Serialize, Deserialize, Portable)]
+enum Ring {
+    Few([Record; FIRST_RECORDS]),
+    Many(#[serde(with = "warpsim_model::in_bulk")] Vec<Record>),
+}
+
+impl Default for Ring {
+    #[inline(always)]
+    fn default() -> Self {
+        Self::Few(Default::default())
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -42,7 +55,18 @@ struct Losses {
 /// When a packet's latest copy left. Below that is a bit for whether it is lost, and two for whether it is the first, the
 /// second or a later one.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Portable,
+    IntoBytes,
+    FromBytes,
+    Immutable,
 )]
 struct Record(u64);
 
@@ -74,15 +98,38 @@ impl Record {
 
 impl Scoreboard {
     #[inline(always)]
-    fn place(&self, packet: u32) -> usize {
-        packet as usize & self.records.len().wrapping_sub(1)
+    fn ring(&self) -> &[Record] {
+        match &self.records {
+            Ring::Few(ring) => ring,
+            Ring::Many(ring) => ring,
+        }
+    }
+
+    #[inline(always)]
+    fn ring_mut(&mut self) -> &mut [Record] {
+        match &mut self.records {
+            Ring::Few(ring) => ring,
+            Ring::Many(ring) => ring,
+        }
+    }
+
+    #[inline(always)]
+    fn record(&self, packet: u32) -> &Record {
+        let ring = self.ring();
+        &ring[packet as usize & (ring.len() - 1)]
+    }
+
+    #[inline(always)]
+    fn record_mut(&mut self, packet: u32) -> &mut Record {
+        let ring = self.ring_mut();
+        &mut ring[packet as usize & (ring.len() - 1)]
     }
 
     /// Prefetches the records that are a few past each end; and those of the packets that are about to be `answered`, if
     /// they may be out of order.
     #[inline(always)]
     pub fn prefetch(&self, progress: &Progress, answered: impl Iterator<Item = u32>) {
-        let prefetch = |packet| prefetch_at(self.records.as_ptr().wrapping_add(self.place(packet)));
+        let prefetch = |packet| prefetch_at(self.record(packet));
         prefetch(progress.unsent.wrapping_add(4));
         match self.arrived.has_gaps() {
             true => answered.for_each(prefetch),
@@ -93,17 +140,17 @@ impl Scoreboard {
     /// How many records it has room for.
     #[inline(always)]
     pub fn capacity(&self) -> u32 {
-        self.records.len() as u32
+        self.ring().len() as u32
     }
 
     #[cold]
     fn grow(&mut self, progress: &Progress) {
-        let length = FIRST_RECORDS.max(2 * self.records.len());
+        let length = 2 * self.capacity() as usize;
         let mut records = vec![Record(0); length];
         for packet in progress.unacknowledged..progress.unsent {
-            records[packet as usize & (length - 1)] = self.records[self.place(packet)];
+            records[packet as usize & (length - 1)] = *self.record(packet);
         }
-        self.records = records;
+        self.records = Ring::Many(records);
     }
 
     /// Notes that the next packet leaves.
@@ -121,18 +168,42 @@ impl Scoreboard {
     /// The same for a new packet whose record fits.
     #[inline(always)]
     pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
-        let (packet, place) = (progress.next, self.place(progress.next));
-        self.records[place] = Record::new(now, 1);
-        (progress.next, progress.unsent) = (packet + 1, packet + 1);
+        self.noting_new()(progress.next, now);
+        (progress.next, progress.unsent) = (progress.next + 1, progress.next + 1);
+    }
+
+    /// What makes the record of such a packet.
+    #[inline(always)]
+    pub fn noting_new(&mut self) -> impl FnMut(u32, Time) {
+        let ring = self.ring_mut();
+        let mask = ring.len().checked_sub(1).expect("a ring has room");
+        move |packet, now| ring[packet as usize & mask] = Record::new(now, 1)
+    }
+
+    #[inline(always)]
+    pub fn has_gaps(&self) -> bool {
+        self.arrived.has_gaps()
+    }
+
+    /// When an unacknowledged packet left, unless it has been lost.
+    #[inline(always)]
+    pub fn first_copy_sent(&self, packet: u32, now: Time) -> Option<Time> {
+        let record = *self.record(packet);
+        (record.0 & (Record::LOST | Record::MANY) == 1).then(|| record.sent(now))
+    }
+
+    #[inline(always)]
+    pub fn acknowledge_before(&mut self, packet: u32) {
+        self.arrived.insert_before(packet);
     }
 
     #[cold]
     fn send_again(&mut self, progress: &mut Progress, now: Time) {
-        let place = self.place(progress.next);
-        self.records[place] = Record::new(now, self.records[place].copies() + 1);
+        let record = Record::new(now, self.record(progress.next).copies() + 1);
+        *self.record_mut(progress.next) = record;
         self.oldest_resent();
         let losses = self.losses.get_or_insert_default();
-        losses.resent.push_back((progress.next, self.records[place]));
+        losses.resent.push_back((progress.next, record));
         losses.packets.pop_front();
         losses.choose_next(progress);
     }
@@ -166,6 +237,13 @@ impl Scoreboard {
             "more bytes are acknowledged than have been sent"
         );
         Ok(Feedback { bytes, round_trip })
+    }
+
+    /// The size of all the packets before one, and of the later ones that are known to have arrived.
+    pub fn bytes_with_all_before(&self, end: u32, queue: &SendQueue) -> u64 {
+        let end = end.max(self.arrived.cumulative);
+        let size = |packet| u64::from(queue.short_bytes(packet).unwrap_or(queue.full_bytes()));
+        queue.bytes_before(end) + self.arrived.early_from(end).map(size).sum::<u64>()
     }
 
     /// Packets that have arrived after all need not be sent again. They are the first, or in the map from `map_start` on.
@@ -228,8 +306,7 @@ impl Scoreboard {
 
     /// Marks an outstanding packet for retransmission, and returns its size.
     fn lose(&mut self, packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> u64 {
-        let place = self.place(packet);
-        self.records[place].0 |= Record::LOST;
+        self.record_mut(packet).0 |= Record::LOST;
         let (losses, bytes) = (self.losses.get_or_insert_default(), queue.packet(packet).bytes.into());
         losses.packets.insert(losses.packets.partition_point(|&other| other < packet), packet);
         losses.choose_next(progress);
@@ -277,8 +354,8 @@ impl Scoreboard {
     /// The record of a packet that has been sent, and has neither arrived nor been given up for lost.
     #[inline(always)]
     fn outstanding(&self, packet: u32) -> Option<Record> {
-        let record = self.records.get(self.place(packet));
-        record.copied().filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
+        Some(*self.record(packet))
+            .filter(|record| record.0 & Record::LOST == 0 && !self.arrived.contains(packet))
     }
 
     /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says

@@ -18,21 +18,38 @@ impl Switch {
     /// a hash picks it, and at a slice, for which its sender has.
     #[inline(always)]
     pub(super) fn plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
+        self.output_by_fields(|| *frame, network)
+    }
+
+    /// The same, and reads each of the `frame`'s fields only where it is needed.
+    #[inline(always)]
+    pub(super) fn output_by_fields(&self, frame: impl Fn() -> Frame, network: &Network) -> Option<PortId> {
         if let Some(bits) = self.input_bits {
-            return Some(Slicing::split(frame.input, bits.into())[0]);
+            return Some(Slicing::split(frame().input, bits.into())[0]);
         }
-        let (leaf, place) = network.placement.home(frame.destination());
+        let (leaf, place) = network.placement.home(frame().destination());
         if leaf == self.twin {
             return Some(PortId(self.first_endpoint_port + place as u16));
         }
-        if !network.ethernet().is_hashed || frame.leg() != Leg::Direct {
+        if !network.ethernet().is_hashed || frame().leg() != Leg::Direct {
             return None;
         }
-        let Some(fork) = &self.fork else {
-            let trip = routes::trip(self.id, self.plane, frame, network);
-            return network.topology.hashed_hop(trip, routes::hash(self.id, trip.salt));
-        };
-        Some(routes::in_tree(fork, self.id, leaf, frame, network))
+        match &self.fork {
+            Some(fork) => Some(routes::in_tree(fork, self.id, leaf, &frame(), network)),
+            None => self.hashed_output(frame(), network),
+        }
+    }
+
+    #[inline(never)]
+    fn hashed_output(&self, frame: Frame, network: &Network) -> Option<PortId> {
+        let trip = routes::trip(self.id, self.plane, &frame, network);
+        network.topology.hashed_hop(trip, routes::hash(self.id, trip.salt))
+    }
+
+    /// The same, if that port is live.
+    #[inline(always)]
+    pub(super) fn live_plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
+        self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead)
     }
 
     /// The port that the routing rule picks, if there is any path. The rule may begin a new leg.

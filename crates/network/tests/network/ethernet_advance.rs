@@ -1,11 +1,11 @@
-//! The parallel engine visits an Ethernet fabric's devices in turn, and a busy switch takes its frames output by output.
+//! The parallel engine advances an Ethernet fabric's devices in turn, and a switch may take its frames output by output.
 //! Every device must be left just as the reference leaves it.
 
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::sequential::Sequential;
-use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
-use warpsim_model::Time;
+use warpsim_engine::worker::{NoPeers, Optimism, Options, Outcome, Pool, Step, Tuning, Worker};
+use warpsim_model::{LpId, Model, Time};
 use warpsim_network::EitherModel;
 
 use crate::study::Study;
@@ -20,26 +20,29 @@ const BUSY: &str = r#"
     traffic = [{ kind = "uniform", size = "120kB", messages = 20, load = 0.9 }]
 "#;
 
-fn assert_states_are_the_references(keys: &str) {
-    let network = Study::whole(BUSY).with(keys).build().unwrap();
+fn assert_states_are_the_references(study: &Study, splits_calls: bool) {
+    let network = study.clone().build().unwrap();
     let EitherModel::Ethernet(model) = network.model() else { unreachable!() };
     let (layout, cuts) = (network.layout(), Vec::from_iter((1..=12).map(|nth| Time(nth * 8_765_000))));
     let plan = Partition::new(&layout, &ClusterShape::even(1, 1)).plan(0, 500);
-    let options = Options { optimism: Optimism::None, cut_at: cuts.clone(), ..Options::default() };
+    let tuning = Tuning { splits_calls, ..Tuning::default() };
+    let options = Options { tuning, optimism: Optimism::None, cut_at: cuts.clone(), ..Options::default() };
     let pool = Pool::new(&layout, &plan, Grid::new(1), &options, Time::ZERO);
     let (mut worker, mut reference) = (Worker::new(model, &pool, 0, None), Sequential::new(model));
     for time in cuts {
         let checkpoint = loop {
             match worker.step(&mut NoPeers, false).unwrap() {
                 Step::Outcome(Outcome::Cut(checkpoint)) => break checkpoint,
-                Step::Outcome(_) => panic!("it is over before {time}, with {keys}"),
+                Step::Outcome(_) => panic!("it is over before {time}, in\n{study}"),
                 _ => {}
             }
         };
         reference.run(time, u64::MAX).unwrap();
         let resumed = Sequential::resume(model, &checkpoint).unwrap();
-        assert_eq!(resumed.totals(), reference.totals(), "at {time}, with {keys}");
-        assert!(resumed.fingerprints() == reference.fingerprints(), "at {time}, with {keys}");
+        assert_eq!(resumed.totals(), reference.totals(), "at {time}, in\n{study}");
+        let differing =
+            resumed.fingerprints().into_iter().zip(reference.fingerprints()).position(|(a, b)| a != b);
+        assert_eq!(differing.map(|lp| model.name(LpId(lp as u32))), None, "at {time}, in\n{study}");
     }
 }
 
@@ -55,6 +58,9 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         "links.bandwidth = { endpoint = '100Gbps', global = '250Gbps' }",
         "hello = { every = '9us', dead_after = 2 }\nfaults = [{ kind = 'link-down', at = '30us', random = 2 }]",
         "traffic = [{ kind = 'shift', by = 16, size = '2400kB', messages = 1, arrivals = 'together' }]",
+        "traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '38MB' }]",
+        "traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '9MB' }]\ntransport = { ack_every = '3kB', load_balancing = 'oblivious' }",
+        "traffic = [{ kind = 'shift', by = 1, endpoints.count = 3, size = '60kB', messages = 30, load = 0.9 }]\ntransport.window = '25kB'",
         "traffic = [{ kind = 'uniform', size = '200001B', messages = 20, load = 0.9 }]",
         "traffic = [{ kind = 'uniform', size = '12kB', messages = 50, load = 0.2 }]",
         "topology.planes = 2\ntraffic = [{ kind = 'uniform', size = '120kB', messages = 40, load = 0.9 }]",
@@ -62,20 +68,28 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
          traffic = [{ kind = 'shift', by = 1, size = '2400kB', messages = 1, arrivals = 'together' }]",
         "transport = { kind = 'roce', retransmit_after = '12us' }\nrouter.trimming = false",
     ] {
-        assert_states_are_the_references(keys);
+        assert_states_are_the_references(&Study::whole(BUSY).with(keys), false);
     }
 }
 
 #[test]
-fn the_sweeps_of_a_busy_switch_end_with_its_traffic() {
-    let study = Study::whole(BUSY).with("output.records = ['events']");
-    let [router, wake] = [0, 3];
-    let events = study.traffic("kind = 'uniform', size = '120kB', messages = 4, load = 0.9").run();
-    let events = events.rows("events", ["time_ps", "receiver_kind", "event"]);
-    let [last_frame, last_sweep] = [false, true].map(|is_sweep| {
-        let chosen = events.iter().filter(|&&[_, at, kind]| at == router && (kind == wake) == is_sweep);
-        chosen.map(|&[time, ..]| time).max().unwrap()
-    });
-    // A switch waits for its own delay and for two packets' time.
-    assert!(last_sweep <= last_frame + 650_000, "{last_sweep} against {last_frame}");
+fn so_they_have_in_three_tiers_with_classes_loss_or_pauses_however_calls_are_split() {
+    let classes = "traffic = [{ kind = 'uniform', size = '120kB', messages = 10, load = 0.45 }, \
+                   { kind = 'uniform', size = '5kB', messages = 250, load = 0.45, class = 1 }]";
+    let tiers = "topology = { children = [4, 3, 2], parents = [1, 3, 2] }\nrouter.queue = '60kB'\nlinks.latency.local = '90ns'";
+    for (nth, keys) in [
+        format!("{tiers}\n{classes}"),
+        format!("{tiers}\nrouter.class_weights = [2, 1]\n{classes}"),
+        format!("{tiers}\nrouter.ecn = {{ min = '2kB', max = '30kB', on_arrival = true }}"),
+        format!("{tiers}\nlinks.loss = 0.002"),
+        format!("{tiers}\noutput = {{ sample_every = '300ns', measure = {{ from = '20us', to = '61us' }} }}"),
+        format!("{tiers}\nhello = {{ every = '9us', dead_after = 2 }}\nfaults = [{{ kind = 'link-down', at = '9us', random = 4 }}]"),
+    ]
+    .iter()
+    .enumerate()
+    {
+        assert_states_are_the_references(&Study::whole(BUSY).with(keys), nth % 2 == 1);
+    }
+    let pauses = BUSY.replace("queue = \"20kB\", trimming = true", "pfc = true, shared_buffer = \"2MB\"");
+    assert_states_are_the_references(&Study::whole(&pauses).with(classes), true);
 }
