@@ -170,7 +170,7 @@ pub(crate) struct Participant<'s, Control, Task, Output> {
     /// If that is a [sparse](Self::open_sparse) round: the tasks that are left.
     is_sparse: bool,
     chosen: Vec<usize>,
-    /// It may be set only in the last round, which must be a full one.
+    /// It holds only in full rounds, since no other is sure to have a worker for each queue.
     pub never_steals: bool,
     state: State,
 }
@@ -306,7 +306,7 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         }
         let workers = self.scheduler.workers.len();
         let queues = match may_steal || self.is_solo || self.round.is_full() {
-            true if self.round != Round::FIRST && !self.never_steals => workers,
+            true if self.round != Round::FIRST && !(self.never_steals && self.round.is_full()) => workers,
             _ => 1,
         };
         let mut task = None;

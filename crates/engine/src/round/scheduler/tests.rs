@@ -96,3 +96,19 @@ fn check_every_interleaving(rounds: Rounds, shares: bool, preemptions: usize) {
         other.join().unwrap();
     });
 }
+
+#[test]
+fn a_worker_that_never_steals_still_does_all_of_a_solo_round() {
+    loom::model(|| {
+        let scheduler = Scheduler::<u64, u64, Count>::new(0, 2, vec![(0, 0), (1, 0)]);
+        let run_round = |participant: &mut Participant<u64, u64, Count>| {
+            while participant.claim(false) {}
+            participant.finish()
+        };
+        let [mut sleeper, mut closer] = [0, 1].map(|worker| scheduler.join(worker));
+        assert_eq!([&mut sleeper, &mut closer].map(run_round), [false, true]);
+        closer.never_steals = true;
+        closer.open(Solo);
+        assert!(run_round(&mut closer));
+    });
+}
