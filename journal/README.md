@@ -27,6 +27,7 @@ Some things that the entries take for granted:
 - [A window that opens in the tail](window-rule.md): the rule that followed those, and a bound on storms of rollbacks.
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
+- [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
