@@ -3,9 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::kernel::{Contents, Envelope, Itinerary, Key};
+use warpsim_model::kernel::{Contents, Envelope, Key};
 
 use super::calendar::sorting::Sorter;
+use super::lineup::Lineup;
+use super::turns::Turns;
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all. The gap is
 /// longer after a quantum that has given it a fair sample.
@@ -15,12 +17,33 @@ const FAIR_SAMPLE: usize = 32;
 /// An event that was not there when its quantum was sorted: its rank, its key and its place.
 pub(super) type Late = Reverse<(u32, Key, u32)>;
 
+/// What a quantum's packets are to do in their hops.
+#[derive(Default)]
+pub(super) struct Ways {
+    /// By place: what the model's chart gives.
+    pub charted: Vec<u64>,
+    /// By ticket.
+    pub routed: Vec<Routed>,
+}
+
+/// An event whose turn is near.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Routed {
+    pub way: u64,
+    /// That of its packet, or `u32::MAX` if it can't hop.
+    pub place: u32,
+    /// Its switch, among the block's LPs.
+    pub lp: u32,
+}
+
 /// A worker's memory for its quanta.
 pub(super) struct QuantumRoom<E> {
     /// What is due in the stage in hand.
     pub due: Contents<E>,
     pub sorter: Sorter,
-    pub itinerary: Itinerary,
+    pub turns: Turns,
+    pub lineup: Lineup,
+    pub ways: Ways,
     pub notes: Vec<u32>,
     pub late: BinaryHeap<Late>,
     /// The sends that were not routine, and are not late.
@@ -31,8 +54,8 @@ pub(super) struct QuantumRoom<E> {
 
 impl<E> Default for QuantumRoom<E> {
     fn default() -> Self {
-        let (due, sorter, itinerary, notes, late, unusual, staying) = Default::default();
-        Self { due, sorter, itinerary, notes, late, unusual, staying }
+        let (due, sorter, turns, lineup, ways, notes, late, unusual, staying) = Default::default();
+        Self { due, sorter, turns, lineup, ways, notes, late, unusual, staying }
     }
 }
 

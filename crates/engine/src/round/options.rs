@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Time};
 pub struct Options {
     /// How far past GVT to run.
     pub optimism: Optimism,
-    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or visit, and by `start`
+    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or `advance`, and by `start`
     /// and `finish` in the order of the LPs. That is slow, and is for passing a failure. It needs [`Optimism::None`].
     pub is_cautious: bool,
     /// The most that a worker may hold for speculation.
@@ -77,8 +77,10 @@ pub struct Tuning {
     pub safe_stretch: usize,
     /// How much work of any kind to do in one step at least, if there is that much.
     pub least_step: usize,
-    /// A stage of a quantum has visits if it has so many events. With fewer, most visits would have only one.
-    pub least_visited: usize,
+    /// Whether each call that [advances](warpsim_model::Advance) an LP is split at random, to check that this changes nothing.
+    pub splits_calls: bool,
+    /// A stage of a quantum has leaders only if it has so many events. Fewer are quicker to sort.
+    pub least_lined_up: usize,
     /// The most speculative work that a worker's own blocks do in one round.
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
@@ -86,10 +88,12 @@ pub struct Tuning {
     /// A lone host may merge its blocks as for one worker, while its rounds are solo or a lookahead has fewer events than
     /// this. With zero it never does.
     pub thin_round: u64,
-    /// Whether envelopes for other hosts are compressed, which pays only on a slow network. Parcels always are.
+    /// Whether events for other hosts are sorted to compress them, which pays only on a slow network.
     pub compresses: bool,
     /// A worker sends packets and credits before the round ends, once it has so many bytes of them for one link.
     pub full_lanes: usize,
+    /// Once it has no task left, it does so from this many on. Fewer wait for the link, which joins all workers' in one frame.
+    pub least_lanes: usize,
     /// A worker sorts its mail for blocks before the round ends, once it has so many events for each task.
     pub full_mailbox: usize,
     /// About how many nanoseconds a round takes, however few events it has.
@@ -120,12 +124,14 @@ impl Default for Tuning {
             cache: 256 << 10,
             safe_stretch: 16_384,
             least_step: 64,
-            least_visited: 32,
+            splits_calls: false,
+            least_lined_up: 16,
             speculation: 4096,
             solo_round: 48,
             thin_round: 80,
             compresses: true,
             full_lanes: 256 << 10,
+            least_lanes: 256 << 10,
             full_mailbox: 96,
             round_time: 10_000,
             move_time: 100,

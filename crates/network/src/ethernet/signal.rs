@@ -7,14 +7,6 @@ use super::telemetry::record::Record;
 use crate::fabric::AnySignal;
 use crate::ids::{EndpointId, PortId};
 
-/// A connection's place in its NIC's table. A timer or a queue may hold one for longer than the connection is there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
-pub struct Handle {
-    pub slot: u32,
-    /// How many the table had taken in before it.
-    pub serial: u32,
-}
-
 /// Why a packet will not arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub enum Loss {
@@ -31,55 +23,30 @@ pub enum Signal {
     Pause { port: PortId, class: u8 },
     /// It has room again.
     Resume { port: PortId, class: u8 },
-    /// A switch must send the packets that have begun to leave it.
-    Sweep,
-    /// A connection's oldest unanswered packet may be overdue.
-    Timeout(Handle),
-    /// A connection's congestion control lets its next packet go.
-    Pace(Handle),
     /// A [watched](Flag::Watched) packet is lost, or the answer to it.
     Lost { destination: EndpointId, sequence: u32, cause: Loss },
-    /// One of a receiver's pacers may give its next grant.
-    NextGrant { pacer: u16 },
-    /// What a receiver has not acknowledged on a connection may have waited long enough.
-    AckDue(Handle),
-    /// A sender has forgotten the part of a message that has this `first` packet, so its receiver can. It takes no
-    /// bandwidth, like the manifest that opened it.
+    /// A sender has given up the part of a message that has this `first` packet; or if messages are recorded, it may have seen that
+    /// acknowledged. Like a manifest, this and the next two take no bandwidth.
     Close { source: EndpointId, first: u32, is_acknowledged: bool },
+    /// The part that has this `first` packet goes on a connection which its receiver may have forgotten. That got busy with the
+    /// packet `since`, and has carried so many `bytes`.
+    Sequel { source: EndpointId, first: u32, since: u32, bytes: u32 },
+    /// The connection that got busy with this `first` packet has ended, and needs no more grants.
+    EndOfGrants { source: EndpointId, first: u32 },
     /// What a switch has added to one of this endpoint's packets.
     Telemetry(Record),
-    /// A receiver stops granting to a connection that has closed, and that began with this `first` packet.
-    EndOfGrants { source: EndpointId, first: u32 },
 }
 
-/// The number of a sweep's alarm. Those below are ports' wake-ups.
-const SWEEP: u32 = 1 << u16::BITS;
-
-impl warpsim_model::Event for Signal {
-    #[inline(always)]
-    fn as_alarm(&self) -> Option<u32> {
-        matches!(self, Self::Sweep).then_some(SWEEP)
-    }
-
-    #[inline(always)]
-    fn from_alarm(number: u32) -> Option<Self> {
-        (number == SWEEP).then_some(Self::Sweep)
-    }
-}
+impl warpsim_model::Event for Signal {}
 
 impl AnySignal for Signal {
     fn event_kind(&self) -> u8 {
         match self {
-            Self::Sweep
-            | Self::Pace { .. }
-            | Self::NextGrant { .. }
-            | Self::AckDue { .. }
-            | Self::EndOfGrants { .. } => 3,
-            Self::Timeout { .. } => 6,
+            Self::Sequel { .. } => 4,
             Self::Lost { .. } => 10,
             Self::Pause { .. } => 15,
             Self::Resume { .. } => 16,
-            Self::Close { .. } => 17,
+            Self::Close { .. } | Self::EndOfGrants { .. } => 17,
             Self::Telemetry(_) => 25,
         }
     }

@@ -12,9 +12,6 @@ pub struct Transit {
     pub bytes: u32,
     /// For how long it keeps the link.
     pub length: Time,
-    /// How much of that the far end waits for. Its event can be sent that long after its first bit has left, and still take
-    /// the link's latency and a switch's delay, as the lookahead needs.
-    pub slack: Time,
     /// From its first bit's leaving to its event.
     pub flight: Time,
 }
@@ -24,6 +21,8 @@ pub struct Transit {
 pub struct UsualTransits {
     pub full: Transit,
     pub ack: Transit,
+    /// No frame has a shorter flight.
+    pub least_flight: Time,
 }
 
 impl UsualTransits {
@@ -47,6 +46,7 @@ impl Transits {
         let usual = |link, to_switch| UsualTransits {
             full: rule.of(parts.transport.largest_packet(), link, to_switch),
             ack: rule.of(ack_bytes, link, to_switch),
+            least_flight: rule.of(parts.transport.wire_bytes(0).min(ack_bytes), link, to_switch).flight,
         };
         let both = |link| [false, true].map(|to_switch| usual(link, to_switch));
         Self { usual: parts.links.kinds().iter().map(both).collect(), ..rule }
@@ -56,15 +56,12 @@ impl Transits {
     #[inline(always)]
     pub fn of(&self, bytes: u32, link: &Link, to_switch: bool) -> Transit {
         let length = link.time_for(bytes);
-        let slack = if self.cuts_through && to_switch { Time::ZERO } else { length };
         // A packet's time and a scenario's delays are far too short to overflow.
-        let rest = link.latency.0 + u64::from(to_switch) * link.delay.0;
-        // With no latency, a frame's place in its instant would depend on whether it is sent at the last moment.
+        let awaited = if self.cuts_through && to_switch { 0 } else { length.0 };
         Transit {
             bytes,
             length,
-            slack: if rest > 0 { slack } else { Time::ZERO },
-            flight: Time(slack.0 + rest),
+            flight: Time(awaited + link.latency.0 + u64::from(to_switch) * link.delay.0),
         }
     }
 

@@ -55,6 +55,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// How many endpoints have lower numbers.
+    #[inline]
+    pub fn position(&self, endpoint: EndpointId) -> u32 {
+        self.placement.numbering.position(endpoint).expect("messages go between endpoints that exist")
+    }
+
     /// Whether it is a fat tree or a Clos, in which all the links that lead up from a group of switches are as good.
     pub fn is_tree(&self) -> bool {
         self.network.deadlock.is_topology_built_in
@@ -131,6 +137,12 @@ impl<'a> View<'a> {
     /// The entries that wait for this one there, each with that pause.
     pub fn followers(&self, entry: EntryId, endpoint: EndpointId) -> Vec<(EntryId, Time)> {
         start::followers(entry, endpoint, self.network).collect()
+    }
+
+    /// Whether an entry neither follows another nor is followed.
+    pub fn stands_alone(&self, entry: EntryId) -> bool {
+        let scopes = &self.network.traffic_scopes;
+        scopes[entry.index()].after.is_none() && scopes.iter().all(|scope| scope.after != Some(entry.index()))
     }
 
     /// Whether what begins at this time is in the measuring window.

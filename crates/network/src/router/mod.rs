@@ -19,9 +19,8 @@ mod reading;
 mod route_view;
 pub mod timings;
 mod voq;
+mod way;
 pub mod wormhole;
-
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_at, touch};
@@ -46,11 +45,10 @@ use crate::reduction::Aggregator;
 use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::state::AnyState;
-use crate::topology::compass::Seat;
 use crate::{Context, Network};
 
 /// What every packet looks at comes first.
-#[derive(Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Router {
     pub id: RouterId,
@@ -61,8 +59,6 @@ pub struct Router {
     /// Whether its own links differ in bandwidth, so that a packet may leave faster than it came.
     has_mixed_links: bool,
     plane: u8,
-    /// If it is in a dragonfly.
-    seat: Seat,
     pub ports: Ports,
     queues: Queues,
     hello: HelloState,
@@ -87,13 +83,13 @@ struct Exit {
     channel: Channel,
 }
 
-impl Exit {
-    /// Only a packet that comes from an endpoint and goes to a router may be given a waypoint.
-    #[inline(always)]
-    fn is_never_turned(self, input: PortId, first_endpoint_port: u16) -> bool {
-        input.0 < first_endpoint_port || self.output.0 >= first_endpoint_port
-    }
+/// Only a packet that comes from an endpoint and goes to a router may be given a waypoint.
+#[inline(always)]
+fn is_never_turned([input, output]: [PortId; 2], first_endpoint_port: u16) -> bool {
+    input.0 < first_endpoint_port || output.0 >= first_endpoint_port
+}
 
+impl Exit {
     #[inline(always)]
     fn hop(self, packet: &Header, network: &Network) -> Hop {
         let Self { output, class, channel } = self;
@@ -137,7 +133,6 @@ impl Router {
             is_express: false,
             has_mixed_links,
             plane,
-            seat: topology.compass().map(|compass| compass.seat(id)).unwrap_or_default(),
             ports,
             queues,
             hello: HelloState::start(network, cx),
@@ -237,7 +232,7 @@ impl Router {
     fn is_settled(&self, exit: Exit, input: PortId, network: &Network, cx: &Context) -> bool {
         let port = &self.ports[exit.output];
         !port.dead
-            && (exit.is_never_turned(input, self.first_endpoint_port)
+            && (is_never_turned([input, exit.output], self.first_endpoint_port)
                 || port.load(network, cx) < network.routing.waypoints_from)
     }
 
@@ -303,7 +298,7 @@ impl Router {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let arrival = (packet.input, &packet.header, &packet.words());
-        if self.is_express && self.try_forward(arrival, (exit, true), network, &mut cx.wires()) {
+        if self.is_express && self.try_exit(arrival, (exit, true), network, &mut cx.wires()) {
             return Ok(());
         }
         std::hint::cold_path();
@@ -445,23 +440,5 @@ impl Router {
             Queues::Crossbar(crossbar) => crossbar.heads().collect(),
             Queues::Wormhole(queues) => queues.fronts().collect(),
         }
-    }
-}
-
-/// Leaves out its seat, which follows from its number.
-impl fmt::Debug for Router {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_struct("Router")
-            .field("id", &self.id)
-            .field("first_endpoint_port", &self.first_endpoint_port)
-            .field("is_express", &self.is_express)
-            .field("has_mixed_links", &self.has_mixed_links)
-            .field("plane", &self.plane)
-            .field("ports", &self.ports)
-            .field("queues", &self.queues)
-            .field("hello", &self.hello)
-            .field("routing", &self.routing)
-            .field("aggregator", &self.aggregator)
-            .finish()
     }
 }

@@ -15,10 +15,10 @@ impl<M: Model> Run<'_, M> {
     /// Notes the places of the packets in their order, and then those of the envelopes. Fetches the first few LPs of each.
     #[inline(never)]
     pub fn begin_fetching(&mut self) {
-        let (packets, all) = (self.arrivals.len(), self.tickets.len());
+        let (packets, all) = (self.packet_tickets, self.tickets.len());
         let (by_kind, mut packets_seen) = (&mut self.notes[..], 0);
         for (seen, ticket) in self.tickets.iter().enumerate() {
-            let is_packet = (ticket.place as usize) < packets;
+            let is_packet = (ticket.place as usize) < self.arrivals.len();
             let nth = std::hint::select_unpredictable(is_packet, packets_seen, packets + seen - packets_seen);
             by_kind[nth] = ticket.place;
             packets_seen += usize::from(is_packet);
@@ -47,27 +47,6 @@ impl<M: Model> Run<'_, M> {
         ahead(2 * AHEAD).inspect(|far| fetch_lp(far.to, self.lps, self.block.start));
         if let Some(near) = ahead(AHEAD) {
             anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
-        }
-    }
-
-    /// Fetches for the events that are a few after the hop [in hand](Self::in_hand), of whatever kind.
-    #[inline(never)]
-    pub fn fetch_for_hops(&self) {
-        let unfetched = if self.in_hand == 0 { 0 } else { self.in_hand + 2 * AHEAD };
-        for far in self.tickets.iter().take(self.in_hand + 2 * AHEAD + 1).skip(unfetched) {
-            fetch_lp(self.receiver(far.place), self.lps, self.block.start);
-        }
-        self.tickets.get(self.in_hand + AHEAD).inspect(|near| self.anticipate_at(near.place));
-    }
-
-    #[inline(always)]
-    pub fn anticipate_at(&self, place: u32) {
-        match self.arrivals.get(place as usize) {
-            Some(arrival) => self.anticipate_packet(arrival),
-            None => {
-                let near = &self.events[place as usize - self.arrivals.len()];
-                anticipate(self.call.model, (near.to, &near.event), self.lps, self.block.start);
-            }
         }
     }
 
