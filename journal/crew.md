@@ -31,7 +31,8 @@ One build with a switch, on a quiet 32-core machine. Seconds on the clock, and o
 | `step-16k` to 400 ms | 4.31; 118 | 4.66; 108 |
 | the main job | 6.84, 6.72; 202, 200 | 6.79, 6.76; 201, 199 |
 
-Those runs still had the rule that follows.
+Those runs still had the rule that follows. Without it, `step-256` was run once, on a machine that lost so much time to others that `phold-local` took twice as long as usual: 45 s and 281 of the processor.
+`shared-cluster` took 2.03 and 2.11 s there against 2.14 and 2.21 before, and 34 processor seconds against 62.
 
 ## What failed
 

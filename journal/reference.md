@@ -25,7 +25,11 @@ The main job to 16 µs, side by side on a busy machine, with the same digest:
 | stretches, prefetching, alignment and pages | 37.9 |
 | … and huge pages | 29.6 |
 
+Later, on a machine that ran nothing else, three runs of each at once took 75.6, 91.7 and 94.5 s before, and 30.0, 33.0 and 40.3 after. That is **2.8 times as fast.** The new build also leaves out greetings.
+
 The first four were not timed apart in this code. In a trial, an event took 777 ns, 364 with all but the stretches, and 212 with those.
+
+**A mistake.** The queue first kept 16,384 emptied lists, and gained one for each tick that had a distant event. `corvane-1k` then took 88 MB in place of 43, which a test of the forecast caught.
 
 ## Options that were not taken
 
@@ -38,4 +42,4 @@ The first four were not timed apart in this code. In a trial, an event took 777 
 ## What it costs
 
 The reference reads one more promise, the least delay, which it also checks. When a crowded run halts, its count of events includes some that come after the failure.
-If one stretch has both a failure and, in another LP, a later handler that never returns, the run may now tell of the second. Both are real bugs.
+If one stretch has both a failure and, in another LP, a later handler that never returns, the run may now tell of the second. Both are real bugs. Likewise if a later handler panics under a lock that an earlier one takes.

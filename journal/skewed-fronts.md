@@ -70,13 +70,20 @@ All three were found by reading, since the simulation's layers are always right 
 
 Four hosts on one 32-core machine, whose loopback stands for a fast network. One build, with a switch, three runs in turn:
 
-| `step-16k` to 400 ms | wall, s | processor, s | exchanges, thousands |
+| `step-16k` to 400 ms | wall, s | processor, s | rounds of GVT, thousands |
 | --- | --- | --- | --- |
 | with fronts | 8.69, 8.37, 7.52 | 165, 168, 152 | 36, 37, 38 |
 | without | 8.52, 7.63, 7.23 | 163, 149, 138 | 30, 38, 36 |
 
+Such a run may move to one host part of the way through, and the counts then include that host's own rounds. With `--workers 32` it stays on all four. On a machine that lost much time to others:
+
+| | wall, s | processor, s | exchanges, thousands |
+| --- | --- | --- | --- |
+| with fronts | 15.8, 16.5 | 291, 296 | 11.6, 10.5 |
+| without | 14.9, 19.1 | 270, 292 | 14.6, 14.9 |
+
+So fronts did save a quarter of the exchanges, and gave that back: blocks could not be merged under them, three times as many were stolen, and events and mail took a sixth longer.
 `bench/ai-131k` took 445 exchanges and 11.7 s by default, and 458 and 10.7 s with `--optimism none`, which had no fronts. That is one run each.
-**Wrong guess:** that the exchanges which small trees saved would be saved in real runs. Blocks could not be merged or split under fronts either, and over twice as many were stolen.
 
 **What is lost.** Where hosts have whole pods of a sprayed tree, a small run takes up to 3.5 times the exchanges again. On a slow network that shows on the clock, but such a run is quicker on one host anyway.
 They were not timed on VMs. Greetings are still sent a path ahead.

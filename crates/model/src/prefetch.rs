@@ -33,14 +33,6 @@ pub fn prefetch_at<T>(address: *const T) {
     fetch_line(address.cast());
 }
 
-/// As [`prefetch_one`], for a value that is about to be changed, and that other cores may have.
-#[inline]
-pub fn prefetch_to_write<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let offsets = (0..size_of::<T>()).step_by(CACHE_LINE).chain([size_of::<T>().saturating_sub(1)]);
-    offsets.for_each(|offset| own_line(start.wrapping_add(offset)));
-}
-
 /// The same for the first two lines of a value.
 #[inline(always)]
 pub fn prefetch_head<T>(value: &T) {
@@ -70,17 +62,6 @@ fn fetch_line(address: *const i8) {
     // SAFETY: every x86-64 processor has SSE, and a prefetch reads nothing, whatever the address.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
-
-#[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code)]
-#[inline]
-fn own_line(address: *const i8) {
-    // SAFETY: a prefetch changes nothing, whatever the address. An x86-64 processor that lacks this one ignores it.
-    unsafe { std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags)) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn own_line(_: *const i8) {}
 
 #[cfg(not(target_arch = "x86_64"))]
 fn fetch_line(_: *const i8) {}

@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use warpsim_model::kernel::{Key, Spacing};
-use warpsim_model::{Model, Segment, Time};
+use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::choice::{Merging, SOLO_ROUNDS, Sharing};
@@ -287,22 +287,19 @@ impl Coordinator {
 
     /// Merges the workers' reports.
     pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
-        self.sharing.prefetch();
-        let (mut brief, mut report) = (Report::EMPTY, Report::EMPTY);
-        #[inline(always)]
-        fn add(all: &mut Report, own: Report) {
-            *all = all.merge(own);
-            (all.pace.busiest, all.window.work) =
-                (all.pace.busiest.max(own.committed), all.window.work.max(own.processed));
+        // The whole host waits for this, and most of what it reads is in other cores' caches.
+        if self.solo_work.is_none() {
+            prefetch_one(self);
+            outputs.prefetch();
         }
+        let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
         for (worker, summary, output) in outputs.iter() {
-            // Most of a summary's report is known to be empty, so merging it by itself takes few instructions.
-            match summary.report() {
-                Some(own) => add(&mut brief, own),
-                None => add(&mut report, output.report),
-            }
+            let own = if let Some(own) = summary.report() { own } else { output.report };
+            report = report.merge(own);
+            busiest = busiest.max(own.committed);
+            report.window.work = report.window.work.max(own.processed);
             self.plan.senders.extend(summary.has_mail.then_some((worker, summary.receivers)));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
@@ -315,8 +312,7 @@ impl Coordinator {
                 report.window.note_crossing(self.plan.horizon, first);
             }
         }
-        let mut report = report.merge(brief);
-        self.pace.busiest = self.pace.busiest.saturating_add(std::mem::take(&mut report.pace.busiest));
+        self.pace.busiest = self.pace.busiest.saturating_add(busiest);
         report
     }
 

@@ -44,7 +44,7 @@ pub use pool::Pool;
 use pool::Task;
 use review::Review;
 pub use transport::{NoPeers, Transport, has_report};
-use warpsim_model::kernel::{Key, Rows, prefetch_to_write};
+use warpsim_model::kernel::{Key, Rows};
 use warpsim_model::{LpId, Model, Output, Time};
 
 pub use crate::block::FastPathFailure;
@@ -443,13 +443,7 @@ impl<'p, M: Model> Worker<'p, M> {
         if !self.participant.finish() {
             return Ok(Step::Idle);
         }
-        let was_shared = !self.participant.is_solo();
         let round = self.participant.closing().expect("it finished the last task");
-        // The whole host waits for this, and most of what it needs is in other cores' caches.
-        if was_shared {
-            round.outputs.prefetch();
-            prefetch_to_write(round.control);
-        }
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
         if balancer.note_round(report.processed, report.window.work)
