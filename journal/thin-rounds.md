@@ -41,7 +41,7 @@ On a 32-core machine, in turn, in seconds. "Before" is `82387bb5`. The last colu
   For a third of `on-chip-mesh` it took 3.0, 4.5 and 4.3 s against 3.8, 4.9 and 5.2, and saving states took two thirds as long. No one function has the difference.
 - `phold-remote` had over 20,000 rounds in three runs of six without the repeated trial, and in none of seven with it. But neither did `82387bb5` in these seven, so the proof is weak.
 - **Merging idle blocks gains nothing on 32 cores,** where a worker has eight. It is for few cores. With two workers on a busy machine and a shortened HyperX, the median round of 8 to 64 events took 67 and 29 µs against 80 and 75,
-  and that of 64 to 512 about 190 and 79 against 198 and 162. The merges cost 0.4 s. Those whole runs took 45.7 and 31.5 s against 43.9 and 29.3, since they have few thin rounds and the machine was noisy.
+  and that of 64 to 512 took 264 (157 where solo) and 79 against 198 and 162. The merges cost 0.4 s. Those whole runs took 45.7 and 31.5 s against 43.9 and 29.3, since they have few thin rounds and the machine was noisy.
 
 ## What failed
 
