@@ -56,6 +56,17 @@ And we tuned on a machine with AVX-512, when the one for benchmarks had none: th
 
 ## What stands in the way
 
+These are per cent of all processor time on 32 cores. The first column is from the machine with AVX-512, without its idle time. The second is from the one with AVX2, before the huge pages, and while its chart still ran one packet at a time.
+
+| | before | after |
+| --- | --- | --- |
+| hops; routing | 15.7; 5.1 | 14.8; 8.4 |
+| the endpoints' loop | 10.3 | 10.4, with lining up the leaders |
+| sending data; receiving it; acknowledgements | 3.0; 2.9; 3.0 | 3.5; 3.4; 0.8 |
+| counting credits | 5.0 | 5.8 |
+| sorting by digits | 3.6 | 3.2 |
+| the digest | 2.6 | 2.5 |
+
 No loop has over a sixth. Within the routers' loops, time follows instructions closely: each instruction of a hop is 0.07% of the run. The endpoints' time is in misses. A turn touches about 5,000 of their lines on 200 small pages of the machine under the virtual one,
 where the bare program has three lines for an endpoint and we have nine. So the next steps are these, of which none is built:
 
