@@ -28,6 +28,8 @@ On a quiet 32-core machine, three runs of each in turn. *Before* is `82387bb5`, 
 **The limit.** A byte must be encrypted, copied twice by the kernel and decrypted: 0.45 s for each GB, by the profile. That is 1% of the job. Coding and checking the events takes another 2%.
 What is left beyond that is not the links': events run a tenth slower, and a host can't steal another's blocks.
 
+A slow network lost nothing. Six hosts ran `corvane-19k` through a delay of 1 ms each way and a shared 1 Gbit/s, on a crowded machine: 6.9 and 7.3 s before, and 5.4 and 6.0 s after, part of which is the greetings'. With one packet in 200 lost, no link failed.
+
 ## Parcels on a fast network
 
 | | GB for the main job | core-seconds to write and read |
@@ -87,7 +89,7 @@ So a busy peer can't break a link. A frozen one is found by its leader, as it al
 | … or never | 6.54, 6.41, 6.92 | 3.0 to 3.1 | 2.6 to 3.1 |
 
 In all but two of those runs, 6.70 and 6.86, the leader saw that one host would be quicker, and moved the run there. That came too late to pay within 400 ms.
-Bursts can run at 1.15 times one host's time, if the window is shut. So on a fast network it now shuts at once in a burst, as a lone host's does. That rule alone has not been timed on a quiet machine.
+Bursts can run at 1.15 times one host's time, if the window is shut. So on a fast network it now shuts at once in a burst, as a lone host's does. That rule alone has not been timed on a quiet machine. All these runs came before Ethernet's devices took whole windows in one call.
 
 **What stands in the way** is the thin rounds. A lone host closes one in a few microseconds, or covers thousands in a long window. An exchange takes three of a host's rounds, a system call for each link and the loopback's TCP: 70 µs or more, 43,000 times.
 The next thing to try is that the worker which closes a thin round serves the links itself, with no round in between.
