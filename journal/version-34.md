@@ -22,3 +22,8 @@ A smaller margin would only have been another guess. The window now opens at the
 
 `llama3-405b` on `dgx-h100` warned `out_of_memory` at 100 GB, though the published run fitted. There were two causes. Every layer kept 17 elements for each of its input, which is right only for a plain GPT; counted from the layer's shape, Llama keeps 13.6.
 And a data sheet's "80 GB" of memory is 80 GiB. The job now needs 84.2 GB of 85.9.
+
+## The kept results
+
+All four were made again with `--sequential`, side by side on a crowded machine, in 9 to 11 minutes each. No figure under `network` moved.
+The digests did where greetings are now left out: the main job has 3,760 events of maintenance in place of 34.8 million, and `hyperx-hot-spots` none in place of 177 million.
