@@ -84,6 +84,7 @@ fn so_they_have_in_three_tiers_with_classes_loss_or_pauses_however_calls_are_spl
         format!("{tiers}\nlinks.loss = 0.002"),
         format!("{tiers}\noutput = {{ sample_every = '300ns', measure = {{ from = '20us', to = '61us' }} }}"),
         format!("{tiers}\nhello = {{ every = '9us', dead_after = 2 }}\nfaults = [{{ kind = 'link-down', at = '9us', random = 4 }}]"),
+        format!("{tiers}\nrouter.class_weights = [2, 1]"),
     ]
     .iter()
     .enumerate()

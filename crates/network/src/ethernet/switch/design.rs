@@ -281,13 +281,11 @@ impl SwitchDesign {
         let control_weight =
             given.control_weight.map(|weight| KEYS.within("control_weight", weight, 1..=u32::MAX.into()));
         let control_weight = control_weight.transpose()?.map(|weight| weight as u32);
+        let classes = parts.classes.iter().max().map_or(1, |highest| highest + 1);
+        let class_weights = given.class_weights.as_deref().map(|it| Weights::new(it, parts.classes));
         let design = Self {
-            classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
-            class_weights: given
-                .class_weights
-                .as_deref()
-                .map(|it| Weights::new(it, parts.classes))
-                .transpose()?,
+            classes,
+            class_weights: class_weights.transpose()?.filter(|_| classes > 1),
             buffer,
             sizes,
             limits,
