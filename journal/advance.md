@@ -42,6 +42,47 @@ counters would have moved the credit routers' state across a cache line.
 
 With the old NIC, the new switch marked the very same 449,888 packets in the slice of bursts as the old one.
 
+## What it gained
+
+These figures include [flat connections](flat-connections.md), which came in the same build. Each slice ran on one worker of a quiet machine, three times in turn with the build before. The last column
+is from a busy machine, where both builds shared one core, once. Cache misses cost more there.
+
+| slice | before, ns a packet | after | ratio | ratio to 763513f2, on the busy machine |
+| --- | --- | --- | --- | --- |
+| rings | 141 | 112 | 0.80 | 0.75 |
+| bursts | 696 | 659 | 0.95 | 0.89 |
+| experts | 2,162 | 1,254 | 0.58 | 0.45 |
+| short | 4,240 | 1,658 | 0.39 | 0.34 |
+| inference | 2,042 | 1,615 | 0.79 | its traffic has changed |
+| rpc | 1,857 | 1,619 | 0.87 | 0.90 |
+
+| on 32 cores | before, s | after, s | core-seconds, median |
+| --- | --- | --- | --- |
+| 10 ms of rings on 4,096 GPUs | 5.65, 5.48, 5.30 | 4.62, 4.67, 4.44 | 150 to 127 |
+| the first 400 ms of `step-16k` | 4.59, 4.21, 4.08 | **5.07, 4.43, 4.34** | 98 to 93 |
+
+**That is far from the bare program, and the step's beginning is no faster.** Over a third of that run's samples are of workers that wait. No whole step has been timed.
+All 134 figures of `scripts/compare-ethernet` are still within their tolerances.
+
+A ring's packet takes about 1,100 instructions: 470 in the NIC, 240 at outputs, 170 to group packets by LP and by output, 90 for the LPs' turns, and 60 for the digest.
+
+| with one part switched off, on one shared core, once | rings | bursts |
+| --- | --- | --- |
+| going by output, and with it calm outputs | 1.15 | 1.73 |
+| calm outputs | 1.06 | 1.07 |
+| fetching the ports of a switch's few frames | 1.05 | 1.00 |
+
+**Where a call has few packets, it is slower than events were.** That is so where a packet lasts about as long as the lookahead. With links of 100 and 200 ns, a shift under `uet` took 1.45 times as long
+at 25 Gbit/s, 1.25 times at 100 and 1.05 times at 400. Going in the order of time takes 21% off the first, and adds 13% to the second. So a switch now does that for up to three frames and busy outputs.
+
+| also tried | result |
+| --- | --- |
+| Advancing alone, with the old NIC and the first calm output | Rings 0.87, bursts 0.89, `rpc` 1.0, on the busy machine. |
+| A calm output that merges data and control, and then one that keeps them apart (kept) | 3% off bursts, and 6% more. |
+| A loop for a streak of packets that find their link free (37d46042) | No gain. |
+| Quanta as long as the least delay, 551 ns where they are 350 | None in the step, and rings took 4% longer. |
+| Mail in pages | Not built. Copies of mail are 13% of bursts on one worker, and pages would save an estimated 5% at most. |
+
 ## Weights
 
 `router.class_weights` is start-time fair queueing, with each class's tag kept as its lead over the last winner. That needs no virtual clock and four bytes for each queue. Deficit round robin would let
