@@ -11,7 +11,7 @@ answered an `--until` with the original's later commit and status 0, where any o
 **Fix.** A host's folder has a note of its own inode. A host that finds another number there forgets the folder's epochs before it does anything else, and so does one that takes the folder over.
 Without a store, or under another name, the two never shared anything: epochs are random, and each resumes in a new one.
 
-**Test.** In the cluster suite: `stores::a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints`, `a_copy_of_a_folder_does_not_answer_with_a_later_commit_of_the_original`.
+**Test.** In the cluster suite: `stores::a_copy_of_a_folder_leaves_the_originals_last_checkpoint`, `a_copy_of_a_folder_does_not_answer_with_a_later_commit_of_the_original`.
 
 **Cost.** Hosts' folders gain `inode`, at one write for each new folder. A folder that is moved to another file system, or whose file system does not keep inodes' numbers, looks like a copy: up to three checkpoints stay in
 the store, at each start that finds a new number. A clone of a whole disk keeps the numbers, so give it another `--run-name`.

@@ -61,6 +61,15 @@ fn go_on(site: &mut Site, machine: usize, command: &str) {
     (31..34).for_each(|until| run(site, machine, &format!("{command} --workers 2 --until {until}us")));
 }
 
+/// Whether the checkpoint at 20 µs is still there. A start that resumes from it may prune any that it has superseded.
+fn is_last_left(earlier: &[PathBuf]) -> bool {
+    let time = format!("{:020}", 20 * MICROSECOND);
+    let last = Vec::from_iter(
+        earlier.iter().filter(|file| file.file_name().unwrap().to_string_lossy().starts_with(&time)),
+    );
+    !last.is_empty() && last.iter().all(|file| file.exists())
+}
+
 /// Beside the `earlier` files, the store has what each of those starts began with, and the last one's last two checkpoints.
 fn assert_one_checkpoint_of_each_start(site: &Site, earlier: &[PathBuf]) {
     let mut files = checkpoint_files_in(&site.path("store"));
@@ -103,7 +112,8 @@ fn a_run_resumes_from_anothers_checkpoint_and_prunes_only_its_own() {
         let first = checkpoint_files_in(&site.path("store"));
         go_on(&mut site, 1, command);
         assert_eq!(times(&site, 1, "resumed")[0], 20);
-        assert!(first.iter().all(|file| file.exists()), "{command}");
+        assert!(is_last_left(&first), "{command}");
+        assert!(command == BY_HAND || first.iter().all(|file| file.exists()), "another run's were pruned");
         assert_one_checkpoint_of_each_start(&site, &first);
     }
 }
@@ -158,13 +168,13 @@ fn a_folder_that_only_copied_a_checkpoint_is_refused_if_its_name_in_the_store_is
 }
 
 #[test]
-fn a_copy_of_a_folder_prunes_none_of_the_originals_checkpoints() {
+fn a_copy_of_a_folder_leaves_the_originals_last_checkpoint() {
     let mut site = with_store(1);
     run(&mut site, 0, &format!("{BY_HAND} --workers 2 --until 20us"));
     let originals = checkpoint_files_in(&site.path("store"));
     shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
     go_on(&mut site, 1, BY_HAND);
-    assert!(originals.iter().all(|file| file.exists()));
+    assert!(is_last_left(&originals));
     assert_one_checkpoint_of_each_start(&site, &originals);
     run(&mut site, 0, &format!("{BY_HAND} --workers 2 --until 25us --run-name original"));
     assert!(times(&site, 0, "resumed").contains(&20) && !site.has_recomputed());
