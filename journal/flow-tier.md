@@ -78,6 +78,8 @@ Two larger cases: `step-256` is within 0.01%, and two layers of DeepSeek on 288 
   long, and `axes` on a torus 30%. A block now waits for half of them, which leaves −2 to +11%, and 9%. That half is the only constant that was chosen with errors in view.
 - **A silent failure costs a timeout.** With credits and `[hello]`, an all-to-all was 83% short. Flows that cross such a link now wait for one timeout, which leaves 0.0%. Under `uet` it is still 28% short.
   A failure that routers see at once loses a packet only now and then, so nothing is added for it.
+- **Acknowledgements** were all charged to the way there. Among 2,000 of the random tests' scenarios, one-way traffic in tiny packets was then nearly twice too long. They now take
+  the way back if they are over 5% of the payload.
 - **Go-back-N with adaptive routing** was 93% short, since reordering is what takes its time. It is refused.
 - **A NIC with credits sends in order, but not strictly.** The prototype had each message wait for all earlier ones. In lists of messages that was often 16 to 28% too long, since a message whose window
   is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. It is also the rule of the other transports, so it stayed.

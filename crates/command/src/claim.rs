@@ -441,6 +441,19 @@ pub fn require_job(out: &Path) -> Result<Job, Failure> {
     })
 }
 
+/// Likewise for a command that needs its packets.
+pub fn require_job_of_packets(out: &Path) -> Result<Job, Failure> {
+    if out.join(directory::ESTIMATE).exists() {
+        let help = "run its scenario without `--fidelity flow`, in another folder";
+        return Err(Failure::BadInput(miette!(
+            help = help,
+            "{} holds only an estimate, and no packets",
+            out.display()
+        )));
+    }
+    require_job(out)
+}
+
 /// Refuses to go on from a run that another build made, or to replay it.
 pub fn require_this_build(out: &Path) -> Result<(), Failure> {
     #[derive(Deserialize)]

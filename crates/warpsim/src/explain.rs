@@ -64,7 +64,7 @@ impl Arguments {
 pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
     let subjects = Subjects::open(&[out.into()])?;
-    let job = claim::require_job(out)?;
+    let job = claim::require_job_of_packets(out)?;
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut bar = Display::new(false, Forecast::new(&*simulation, None));

@@ -112,7 +112,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
             "traffic = [{{ kind = 'alltoall', size = '128KiB', name = 'a' }}, {{ kind = 'alltoall', size = '128KiB', {keys} }}]"
         )
     };
-    let cases: [(&str, &[&str]); 13] = [
+    let cases: [(&str, &[&str]); 14] = [
         ("forwarded tokens", &[]),
         ("skewed experts", &[EXPERTS]),
         ("teams with stragglers", &[DENSE]),
@@ -121,6 +121,15 @@ fn each_kind_of_traffic_is_near_its_packets() {
             &[&DENSE.replace("}]", ", name = 'a' }, { kind = 'alltoall', size = '512KiB', after = 'a' }]")],
         ),
         ("two jobs on the same connections", &[NO_SERVERS, FULL_TREE, &two("start = '100us'")]),
+        (
+            "tiny packets, one way",
+            &[
+                NO_SERVERS,
+                CREDITS,
+                "transport.mtu = '64B'",
+                "traffic = [{ kind = 'collective', operation = 'scatter', size = '1MiB' }]",
+            ],
+        ),
         ("an inference service", &[INFERENCE]),
         ("a broadcast", &["traffic = [{ kind = 'collective', operation = 'broadcast', size = '4MiB' }]"]),
         ("lone messages", &[NO_SERVERS, CREDITS, PERMUTATION]),

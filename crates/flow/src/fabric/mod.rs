@@ -16,12 +16,15 @@ use self::resources::{Side, rate};
 use self::spread::Spreads;
 use crate::demand::Load;
 
+/// Acknowledgements that are less than this share of the payload are charged to the way there, which halves the loads.
+const FEW_ANSWERS: f64 = 0.05;
+
 pub struct Fabric<'a> {
     view: View<'a>,
     pub resources: Resources,
     spreading: Spreading,
     spreads: Spreads,
-    /// The bytes on the wire of a packet's header, and of its share of acknowledgements. Those are charged to the way there.
+    /// The bytes on the wire of a packet's header, and of its share of acknowledgements.
     overheads: [f64; 2],
     /// By the ends' routers, or in a tree by their distance.
     latencies: HashMap<[u32; 2], Latency>,
@@ -77,7 +80,26 @@ impl<'a> Fabric<'a> {
     pub fn between_nics(&mut self, parcel: Parcel, now: Time, loads: &mut Vec<Load>) -> Leg {
         let (view, first, size) = (self.view, loads.len(), parcel.size.0 as f64);
         let packets = parcel.size.0.div_ceil(view.mtu.into()) as f64;
-        let load = 1.0 + (self.overheads[0] + self.overheads[1]) * packets / size;
+        let [headers, answers] = self.overheads.map(|bytes| bytes * packets / size);
+        if answers < FEW_ANSWERS {
+            self.add_way(parcel, 1.0 + headers + answers, now, loads);
+        } else {
+            self.add_way(parcel, 1.0 + headers, now, loads);
+            self.add_way(Parcel { ends: [parcel.ends[1], parcel.ends[0]], ..parcel }, answers, now, loads);
+        }
+        let Latency([least, most]) = self.latency(parcel.ends);
+        let latency = least + (most - least) * (size / f64::from(view.mtu)).min(1.0);
+        let slowest =
+            |time: f64, &(resource, load): &Load| time.max(f64::from(load) * self.resources.pace(resource));
+        let pace = loads[first..].iter().fold(0.0, slowest);
+        // Each full window before the last takes a round trip.
+        let round_trip = least + most + pace * f64::from(view.mtu);
+        let windows = view.window(parcel.ends[0]).map_or(0.0, |window| size / window.0 as f64 - 1.0);
+        Leg { transfer: (size * pace).max(windows * round_trip), latency }
+    }
+
+    fn add_way(&mut self, parcel: Parcel, load: f64, now: Time, loads: &mut Vec<Load>) {
+        let view = self.view;
         let mut strands = SmallVec::<[Strand; 8]>::new();
         view.strands(parcel.ends, (parcel.entry, parcel.size, parcel.number), |strand| strands.push(strand));
         if view.keeps_to_planes() {
@@ -99,15 +121,6 @@ impl<'a> Fabric<'a> {
                 planes => loads[links..].iter_mut().for_each(|(_, load)| *load /= planes as f32),
             }
         }
-        let Latency([least, most]) = self.latency(parcel.ends);
-        let latency = least + (most - least) * (size / f64::from(view.mtu)).min(1.0);
-        let slowest =
-            |time: f64, &(resource, load): &Load| time.max(f64::from(load) * self.resources.pace(resource));
-        let pace = loads[first..].iter().fold(0.0, slowest);
-        // Each full window before the last takes a round trip.
-        let round_trip = least + most + pace * f64::from(view.mtu);
-        let windows = view.window(parcel.ends[0]).map_or(0.0, |window| size / window.0 as f64 - 1.0);
-        Leg { transfer: (size * pace).max(windows * round_trip), latency }
     }
 
     fn add_nics(&self, [from, to]: [EndpointId; 2], plane: u8, load: f32, loads: &mut Vec<Load>) {

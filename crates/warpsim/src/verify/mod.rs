@@ -35,7 +35,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     if out.is_dir() && directory::first_taken(out, &[JOB, SWEEP])?.is_none() {
         return Err(nothing_to_verify());
     }
-    let job = claim::require_job(out)?;
+    let job = claim::require_job_of_packets(out)?;
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
