@@ -48,6 +48,8 @@ Some things that the entries take for granted:
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
+- [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
+- [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [The Ethernet switch's hot path](ethernet-sweeps.md): frames in the narrow lane, and one event for all of a switch's departures.
@@ -58,6 +60,8 @@ Some things that the entries take for granted:
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Visits, and a switch that works output by output](visits.md): what an Ethernet packet costs by stage, and a quantum that is run LP by LP.
+- [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
+- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, four loops for a ring, and why there are no vectors over NICs.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
@@ -101,6 +105,7 @@ Some things that the entries take for granted:
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
+- [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.
 

@@ -114,7 +114,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             wire::append(lp, &mut bytes);
             u128::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(&bytes))
         }));
-        for envelope in self.pending() {
+        for envelope in self.pending().filter(|envelope| !envelope.key.is_wake_up()) {
             let hash = &mut hashes[envelope.to.index()];
             *hash = hash.wrapping_add(fingerprint(envelope));
         }
@@ -182,6 +182,8 @@ impl<'m, M: Model> Sequential<'m, M> {
             self.happen(&envelope, &mut handle)?;
             self.apply_effects(enqueue);
         }
+        // The last may have been a wake-up.
+        self.ledger.totals.end = self.ledger.totals.end.max(self.last_real_event);
         Ok(Pause::Ended)
     }
 

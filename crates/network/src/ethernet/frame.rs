@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-pub use super::signal::{Handle, Loss, Signal};
+pub use super::signal::{Loss, Signal};
 use super::transport_header::TransportHeader;
 use crate::fabric::AnyPacket;
 use crate::ids::{EndpointId, PortId, RouterId};
@@ -57,6 +57,8 @@ const ID_MASK: u32 = (1 << ID_BITS) - 1;
 const KIND_MASK: u32 = 0b111 << ID_BITS;
 const CLASS_SHIFT: u32 = ID_BITS + 3;
 const LEG_SHIFT: u32 = ID_BITS + 6;
+/// It stands in an acknowledgement for the distance to its cumulative number.
+const WHOLE_PART: i16 = i16::MAX;
 
 /// All kinds but `Data` are control packets, which go ahead of data and are never paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +120,32 @@ impl Frame {
         self
     }
 
+    /// The frame that has come to a `port`. Where only some fields are read, no others are copied.
+    #[inline(always)]
+    pub fn read(port: u16, header: &Header) -> Self {
+        let words: [u32; 9] = std::array::from_fn(|nth| header.get(nth).copied().unwrap_or(port.into()));
+        let [_, time_or_map, ..]: [u64; 4] = zerocopy::transmute!(*header);
+        Self { time_or_map, ..zerocopy::transmute!(words) }
+    }
+
+    /// All of it but its input and its extension.
+    #[inline(always)]
+    pub fn header_bytes(&self) -> &Header {
+        Header::ref_from_prefix(self.as_bytes()).expect("a frame begins with a header").0
+    }
+
+    /// What a switch does to a copy of a `header` that has room for one more hop.
+    #[inline(always)]
+    pub fn through_switch(header: &Header, is_marked: bool) -> impl FnOnce(&mut Header) + use<> {
+        let [flags, hops] = [offset_of!(Frame, destination_and_flags), offset_of!(Frame, waypoint_and_hops)]
+            .map(|it| it / size_of::<u32>());
+        let words = (
+            header[flags] | (Flag::Marked as u32 * u32::from(is_marked)) << ID_BITS,
+            header[hops] + (1 << ID_BITS),
+        );
+        move |copy| (copy[flags], copy[hops]) = words
+    }
+
     /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
     pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
@@ -142,8 +170,20 @@ impl Frame {
     /// A cumulative number that is too far from it is understated, and later answers make up for that.
     #[inline]
     pub fn set_acknowledged(&mut self, packet: u32, cumulative: u32, bytes: u32) {
-        let ahead = (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), i16::MAX.into());
+        let ahead =
+            (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), (WHOLE_PART - 1).into());
         (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
+    }
+
+    /// Makes an acknowledgement say only that all of its packet's part has come, and all earlier ones.
+    pub fn set_whole_part(&mut self) {
+        self.payload_or_offset = WHOLE_PART as u16;
+    }
+
+    /// Whether it [says that](Self::set_whole_part).
+    #[inline(always)]
+    pub fn is_for_whole_part(&self) -> bool {
+        self.payload_or_offset == WHOLE_PART as u16
     }
 
     /// How many switches it has crossed.
@@ -171,6 +211,13 @@ impl Frame {
         let (header, _) = Header::ref_from_prefix(self.as_bytes()).ok()?;
         let is_narrow = IS_PLAIN || !overflows && self.header().is_some();
         is_narrow.then_some((header, move |header: &mut Header| header[WORD] = word))
+    }
+
+    /// All of a frame that has no extension, but for its input.
+    #[inline(always)]
+    pub fn narrow(self) -> Header {
+        let [header @ .., _]: [u32; 9] = zerocopy::transmute!(self);
+        header
     }
 
     /// It is `None` if the frame has an extension.
@@ -203,6 +250,44 @@ impl Frame {
         std::hint::select_unpredictable(self.kind() == Kind::Data, self.payload(), full) == full
             && self.header_on_link::<false>(1).is_some()
             && !self.has(Flag::Watched)
+    }
+
+    /// Whether it is a data packet between these ends that has the `full` payload and no flag, and has taken a shortest path.
+    #[inline(always)]
+    pub fn is_routine(&self, [source, destination]: [EndpointId; 2], full: u32) -> bool {
+        const CLASS_MASK: u32 = (Frame::CLASSES as u32 - 1) << CLASS_SHIFT;
+        self.source_and_kind & !CLASS_MASK == source.0
+            && self.destination_and_flags == destination.0
+            && self.payload() == full
+    }
+
+    /// What makes a copy of a routine packet's header into that of the one with a `sequence` number.
+    #[inline(always)]
+    pub fn stamp(sequence: u32, entropy: u16, sent: Time) -> impl FnOnce(&mut Header) {
+        move |header| {
+            let mut write = |offset: usize, bytes: &[u8]| {
+                header.as_mut_bytes()[offset..][..bytes.len()].copy_from_slice(bytes)
+            };
+            write(offset_of!(Self, time_or_map), sent.0.as_bytes());
+            write(offset_of!(Self, sequence), sequence.as_bytes());
+            write(offset_of!(Self, entropy), entropy.as_bytes());
+        }
+    }
+
+    /// The *plain* acknowledgement of a routine packet: all up to that have come, and no other, with so many `bytes` in all.
+    #[inline(always)]
+    pub fn plain_ack(&self, bytes: u32) -> Self {
+        let back = Self::new(Kind::Ack, [self.destination(), self.source()], self.sequence, self.entropy);
+        Self { payload_or_offset: 1, running_total: bytes, ..back }
+    }
+
+    /// Whether it is such a one, and has taken a shortest path to this `destination`.
+    #[inline(always)]
+    pub fn is_plain_ack_for(&self, destination: EndpointId) -> bool {
+        self.source_and_kind >> ID_BITS == Kind::Ack as u32
+            && self.destination_and_flags == destination.0
+            && self.map() == 0
+            && self.payload_or_offset == 1
     }
 
     /// Whether it goes from a connection's receiver back to its sender.
@@ -386,7 +471,7 @@ impl AnyPacket for Frame {
     #[inline(always)]
     fn from_header(port: u16, header: &Header) -> Option<Self> {
         let mut frame = Self { input: PortId(port), ..Self::new_zeroed() };
-        header.write_to_prefix(frame.as_mut_bytes()).ok()?;
+        frame.as_mut_bytes()[..size_of::<Header>()].copy_from_slice(header.as_bytes());
         Some(frame)
     }
 

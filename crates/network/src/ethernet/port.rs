@@ -10,7 +10,7 @@ use warpsim_model::{Impossible, Link, PORTS, Portable, Random, Time, ensure, mix
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::frame::{Flag, Frame, Kind, Loss, Signal};
-use super::slices::foresight;
+use super::slices::foresight::{self, Way};
 use super::telemetry::record::Record;
 use super::transit::{Transit, UsualTransits};
 use super::{Context, Event};
@@ -22,6 +22,7 @@ use crate::link_layer::link::LinkKind;
 use crate::link_layer::link_end::{Far, LinkEnd, Loan, extends_link_end};
 use crate::link_layer::meter::Meter;
 use crate::report::{DropSite, Observation, Transmission};
+use crate::topology::slicing::Parent;
 use crate::{AnyNetwork, Network, link_layer::loss};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
@@ -42,9 +43,7 @@ pub struct Port {
     /// A bit for each class that has data waiting, and for each that the neighbour has paused.
     pub backlogged: u8,
     pub paused: u8,
-    /// Whether a wake-up of its own is on its way, and whether its switch's sweeps serve it.
-    pub is_waking: bool,
-    pub is_swept: bool,
+    unused: [u8; 2],
     site: Site,
 }
 
@@ -112,6 +111,17 @@ impl Port {
         !self.fragile && self.peer_port.0 < PORTS
     }
 
+    /// Whether a frame with no extension can take that lane, if it arrives at all.
+    pub fn has_narrow_lane(&self, network: &Network) -> bool {
+        self.peer_port.0 < PORTS && self.usual(network).ack.flight > Time::ZERO
+    }
+
+    /// When the next data packet that waits begins to leave, unless something else is booked or paused before then.
+    #[inline(always)]
+    pub fn departure(&self) -> Option<Time> {
+        (self.backlogged & !self.paused != 0).then_some(self.free_at)
+    }
+
     #[inline(always)]
     pub fn is_paused(&self, class: u8) -> bool {
         self.paused >> class & 1 == 1
@@ -147,7 +157,7 @@ impl Port {
         self.send_data_from::<false>(self.free_at.max(cx.now()), frame, self.usual(network), network, cx);
     }
 
-    /// Gives it a free stretch from `start` on, which may be as long ago as the packet's [slack](Self::slack). If it
+    /// Gives it a free stretch from `start` on. If it
     /// `IS_PLAIN`, so are the [port](Self::is_plain) and the [frame](Frame::is_plain).
     #[inline(always)]
     pub fn send_data_from<const IS_PLAIN: bool>(
@@ -160,9 +170,42 @@ impl Port {
     ) {
         let bytes = usual.data_bytes::<IS_PLAIN>(frame, network.transport.header);
         let transit = self.transit(bytes, &usual.full, network);
-        (self.data_bytes, self.data_class, self.control_run) = (bytes as u16, frame.class(), 0);
+        self.note_data(bytes, frame.class());
+        self.control_run = 0;
         self.send::<IS_PLAIN>(start, frame, transit, network, cx);
         self.data_gone_at = self.free_at;
+    }
+
+    /// Notes the size and the class of the data packet that is booked last.
+    #[inline(always)]
+    pub fn note_data(&mut self, bytes: u32, class: u8) {
+        (self.data_bytes, self.data_class) = (bytes as u16, class);
+    }
+
+    /// Books a frame at a NIC's [plain](Self::is_plain) port. Nothing here needs the frame in memory, so
+    /// it is put together in its place.
+    #[inline(always)]
+    pub fn send_at_nic(&mut self, frame: Frame, network: &Network, cx: &mut Context) {
+        let (start, usual, is_data) =
+            (self.free_at.max(cx.now()), self.usual(network), frame.kind() == Kind::Data);
+        let transit = match is_data {
+            true => self.transit(frame.payload() + network.transport.header, &usual.full, network),
+            false => usual.ack,
+        };
+        self.book(start, transit, network);
+        if is_data {
+            (self.data_bytes, self.data_class, self.control_run) = (transit.bytes as u16, frame.class(), 0);
+            self.data_gone_at = self.free_at;
+        } else {
+            self.control_run = self.control_run.saturating_add(1);
+        }
+        cx.send_packet(
+            self.peer,
+            self.peer_port.0,
+            start + transit.flight - cx.now(),
+            &frame.narrow(),
+            |_| {},
+        );
     }
 
     #[inline(always)]
@@ -192,7 +235,8 @@ impl Port {
         match frame.header_on_link::<IS_PLAIN>(self.site.hops()) {
             Some((header, amend))
                 if (IS_PLAIN || !self.fragile)
-                    && let Some((to, port)) = self.address(frame, network, cx) =>
+                    && let Some((to, port)) =
+                        foresight::address(self.way(network), || *frame, network, cx) =>
             {
                 cx.send_packet(to, port.0, delay, header, amend)
             }
@@ -208,13 +252,16 @@ impl Port {
         Loan { end: self, start, gets_across }
     }
 
-    /// Where a frame's event goes, unless that takes care.
+    /// The switch that it leads to, if it is at a switch and that one has slices.
     #[inline(always)]
-    fn address(&self, frame: &Frame, network: &Network, cx: &Context) -> Option<(Link, PortId)> {
-        match self.site == Site::BeforeSlices {
-            true => foresight::address(self, frame, network, cx),
-            false => Some((self.peer, self.peer_port)),
-        }
+    pub fn parent<'a>(&self, network: &'a Network) -> Option<&'a Parent> {
+        (self.site == Site::BeforeSlices)
+            .then(|| network.placement.slicing.as_ref()?.parent(self.peer.lp()))?
+    }
+
+    #[inline(always)]
+    pub fn way<'a>(&self, network: &'a Network) -> Way<'a> {
+        (self.peer, self.peer_port, self.parent(network))
     }
 
     /// For a frame that may be lost or rerouted, or has an extension.
@@ -234,7 +281,8 @@ impl Port {
         };
         let mut onward = frame.on_link(self.peer_port, self.site.hops());
         let to;
-        (to, onward.input) = foresight::address_with_care(self, &mut onward, cx.now() + delay, network, cx);
+        (to, onward.input) =
+            foresight::address_with_care(self.way(network), &mut onward, cx.now() + delay, network, cx);
         if let Some((port, header)) = onward.to_header() {
             cx.send_packet(to, port, delay, &header, |_| {});
         } else {
@@ -298,18 +346,12 @@ impl Port {
 
     /// That of a frame of so many `bytes`, which is `likely` to be the one that is given.
     #[inline(always)]
-    fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
+    pub fn transit(&self, bytes: u32, likely: &Transit, network: &Network) -> Transit {
         if bytes == likely.bytes {
             return *likely;
         }
         std::hint::cold_path();
         self.any_transit(bytes, network)
-    }
-
-    /// The [slack](Transit::slack) of a data packet.
-    #[inline(always)]
-    pub fn slack(&self, bytes: u32, network: &Network) -> Time {
-        self.transit(bytes, &self.usual(network).full, network).slack
     }
 
     #[inline(always)]
@@ -375,11 +417,7 @@ impl Port {
 
     /// The bytes that it sent within the measuring window and before `until`.
     pub fn measured_bytes(&self, until: Time, network: &Network) -> u64 {
-        let window = network.recording.window;
-        // A run that is stopped may catch a packet that has begun to leave, and is not booked yet.
-        let unbooked =
-            self.next_class().map_or(Time::ZERO, |_| until.saturating_sub(self.free_at.max(window.from())));
-        self.meter.measured_bytes(self, until, network) + network.links[self.link].bytes_in(unbooked)
+        self.meter.measured_bytes(self, until, network)
     }
 
     /// Drops a frame for which its queue has no room.

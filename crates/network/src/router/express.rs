@@ -1,67 +1,57 @@
 //! The *express* hop: a packet is routed, and booked on its output or queued, with no handler. Most hops are of that kind.
 
 use std::cell::RefCell;
-use std::hint::select_unpredictable as select;
 
-use warpsim_model::{Credits, Hops, PORTS, Time, prefetch_one};
+use warpsim_model::{Credit, Hops, PORTS, Time, prefetch_one};
 
+use super::way::{Chart, Way};
 use super::{Exit, Ports, Queues, Router};
 use crate::credits::device::Device;
-use crate::ids::{Channel, PortId, RouterId};
-use crate::layout::numbering::Numbering;
-use crate::link_layer::port::Slot;
+use crate::ids::PortId;
+use crate::link_layer::port::{Port, Slot};
 use crate::packet::Header;
 use crate::routing::LoadCache;
 use crate::{CreditModel, Network, Wires};
 
-/// A packet's input, and its header as the model and the engine see it.
-type Arrival<'a> = (PortId, &'a Header, &'a warpsim_model::Header);
+/// A packet's input, and its header as the engine sees it.
+type Arrival<'a> = (PortId, &'a warpsim_model::Header);
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
 pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
-    match only_exit_in_dragonfly(network) {
-        Some(only_exit) => offer_with(network, hops, only_exit),
-        None => offer_with(
-            network,
-            hops,
-            #[inline(always)]
-            |router, input, header| router.only_exit(input, header, network),
-        ),
-    }
-}
-
-#[inline(always)]
-fn offer_with(
-    network: &Network,
-    hops: impl Hops<CreditModel>,
-    only_exit: impl Fn(&Router, PortId, &Header) -> Option<Exit>,
-) {
-    let loads = &RefCell::default();
-    hops.each_routed(
+    let (chart, loads) = (Chart::of(network), &RefCell::default());
+    hops.each_charted(
+        chart.map(|chart| {
+            (
+                as_chart(
+                    #[inline(always)]
+                    move |lp, _, words| chart.way(lp, words).0,
+                ),
+                fetch_ports,
+            )
+        }),
         #[inline(always)]
         move |device, input, words| {
-            let Device::Router(router) = device else { return UNDECIDED };
+            let Device::Router(router) = device else { return Way::UNDECIDED.0 };
             router.fetch_port(PortId(input));
             let Some(header) = Header::of_direct(words) else {
                 std::hint::cold_path();
-                return router.route_indirect(PortId(input), words, network);
+                return router.route_indirect(PortId(input), words, network).0;
             };
-            router.fetch_exit(only_exit(router, PortId(input), header))
+            let way = match &chart {
+                Some(chart) => chart.direct_way(router.id, header),
+                None => router.only_way(PortId(input), header, network),
+            };
+            router.fetch_exit(way).0
         },
         #[inline(always)]
-        move |device, input, words, exit, wires| {
+        move |device, input, words, way, wires| {
             let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
             else {
                 return declined();
             };
-            if let Some(header) = Header::of(words).filter(|_| exit != UNDECIDED) {
-                return router.try_forward(
-                    (input, header, words),
-                    (Exit::from_bits(exit), false),
-                    network,
-                    wires,
-                );
+            if Way(way) != Way::UNDECIDED {
+                return router.try_forward((input, words), (Way(way), false), network, wires);
             }
             std::hint::cold_path();
             router.choose_and_forward((input, words), &mut loads.borrow_mut(), network, &mut wires.reborrow())
@@ -69,79 +59,84 @@ fn offer_with(
     );
 }
 
-/// In place of the [bits](Exit::to_bits) of an exit that can't be known ahead of time.
-const UNDECIDED: u32 = u32::MAX;
-
-impl Exit {
-    #[inline(always)]
-    fn to_bits(self) -> u32 {
-        u32::from(self.channel.0) << 24 | u32::from(self.class) << 16 | u32::from(self.output.0)
-    }
-
-    #[inline(always)]
-    fn from_bits(bits: u32) -> Self {
-        Self { output: PortId(bits as u16), class: (bits >> 16) as u8, channel: Channel((bits >> 24) as u8) }
-    }
+/// Gives a closure the type of a chart's.
+#[inline(always)]
+fn as_chart<F: Fn(warpsim_model::LpId, u16, &warpsim_model::Header) -> u64>(way: F) -> F {
+    way
 }
 
-/// [`Router::only_exit`] for the direct packets of a plain dragonfly, with no call and no branch that is hard to predict.
 #[inline(always)]
-fn only_exit_in_dragonfly(network: &Network) -> Option<impl Fn(&Router, PortId, &Header) -> Option<Exit>> {
-    let compass = network.topology.compass().filter(|_| network.routing.channels.are_the_classes())?;
-    let Numbering::Regular { per_router, .. } = network.placement.numbering else { return None };
-    Some(
-        #[inline(always)]
-        move |router: &Router, _, header: &Header| {
-            let (goal, place) = per_router.split(header.destination.0);
-            let (onward, is_global) = compass.towards(&router.seat, RouterId(goal))?;
-            let (class, home) = (header.class | u8::from(is_global), router.exit_to_endpoint(place, header));
-            let is_home = goal == router.id.0;
-            let output = PortId(select(is_home, home.output.0.into(), onward) as u16);
-            Some(Exit { output, class, channel: Channel(select(is_home, home.channel.0, class)) })
-        },
-    )
+fn fetch_ports(device: &Device, input: u16, way: u64) {
+    if let Device::Router(router) = device {
+        router.fetch_port(PortId(input));
+        router.fetch_port(Way(way).hop().output);
+    }
 }
 
 impl Router {
-    /// Prefetches the port of an exit, if there is one, and returns its bits.
+    /// By its [only exit](Self::only_exit), if it has one.
     #[inline(always)]
-    fn fetch_exit(&self, exit: Option<Exit>) -> u32 {
-        let Some(exit) = exit else {
-            std::hint::cold_path();
-            prefetch_one(&self.queues);
-            return UNDECIDED;
-        };
-        self.fetch_port(exit.output);
-        exit.to_bits()
+    fn only_way(&self, input: PortId, header: &Header, network: &Network) -> Way {
+        let exit = self.only_exit(input, header, network);
+        exit.map_or(
+            Way::UNDECIDED,
+            #[inline(always)]
+            |exit| Way::new(exit, header, network.transport.header),
+        )
     }
 
-    /// The same for the [only exit](Self::only_exit) of a packet that is not direct.
+    /// Prefetches the output of a way, if it is decided.
+    #[inline(always)]
+    fn fetch_exit(&self, way: Way) -> Way {
+        if way == Way::UNDECIDED {
+            std::hint::cold_path();
+            prefetch_one(&self.queues);
+        } else {
+            self.fetch_port(way.hop().output);
+        }
+        way
+    }
+
+    /// The same for the only way of a packet that is not direct.
     #[inline(never)]
-    fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> u32 {
-        self.fetch_exit(Header::of(words).and_then(|header| self.only_exit(input, header, network)))
+    fn route_indirect(&self, input: PortId, words: &warpsim_model::Header, network: &Network) -> Way {
+        self.fetch_exit(
+            Header::of(words).map_or(Way::UNDECIDED, |header| self.only_way(input, header, network)),
+        )
+    }
+
+    /// As [`Self::try_forward`], for an exit that has just been chosen.
+    #[inline(always)]
+    pub(super) fn try_exit(
+        &mut self,
+        (input, header, words): (PortId, &Header, &warpsim_model::Header),
+        (exit, is_settled): (Exit, bool),
+        network: &Network,
+        wires: &mut Wires,
+    ) -> bool {
+        let way = Way::new(exit, header, network.transport.header);
+        way != Way::UNDECIDED && self.try_forward((input, words), (way, is_settled), network, wires)
     }
 
     /// [Forwards](super::Ports::forward) a packet or queues it, if its exit is [settled](Self::is_settled) and its link can't
     /// lose it. It says whether it did.
     #[inline(always)]
-    pub(super) fn try_forward(
+    fn try_forward(
         &mut self,
-        arrival @ (input, header, words): Arrival,
-        (exit, is_settled): (Exit, bool),
+        arrival @ (input, words): Arrival,
+        (way, is_settled): (Way, bool),
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
-        let (ports, hop) = (&self.ports.all[..], exit.hop(header, network));
-        if usize::from(exit.channel.0 | header.channel.0) >= Credits::CHANNELS || input.index() >= ports.len()
-        {
+        let (ports, hop) = (&mut self.ports.all[..], way.hop());
+        let (Some(port), true) = (ports.get(hop.output.index()), input.index() < ports.len()) else {
             return declined();
-        }
-        let Some(port) = ports.get(exit.output.index()) else { return declined() };
+        };
         let link = network.timings.of(port.link);
-        let [owed, all_owed] = port.credits.bounds(exit.channel.0 % Credits::CHANNELS as u8, wires);
+        let [owed, all_owed] = port.credits.bounds(hop.channel.0, wires);
         let is_never_turned = || {
             std::hint::cold_path();
-            exit.is_never_turned(input, self.first_endpoint_port)
+            super::is_never_turned([input, hop.output], self.first_endpoint_port)
         };
         // A port that may be dead, or that any packet waits for, has no uneventful slots.
         if owed + u64::from(hop.bytes) <= link.buffer()
@@ -149,18 +144,19 @@ impl Router {
             && let slot = port.next_slot(link.time_for(hop.bytes), wires.now())
             && port.is_uneventful(slot, network)
         {
-            self.send_on(arrival, (exit, slot), network, wires);
+            ports[hop.output.index()].note_uneventful_queue(slot.wait(), hop.bytes, link.rate());
+            send_on(ports, arrival, (way, slot), network, wires);
             return true;
         }
         std::hint::cold_path();
-        self.forward_or_queue((input, exit.to_bits(), is_settled), words, network, &mut wires.reborrow())
+        self.forward_or_queue((input, way, is_settled), words, network, &mut wires.reborrow())
     }
 
     /// The same for a packet that may lack its credit, finds others waiting, or passes an edge of the measuring window.
     #[inline(never)]
     fn forward_or_queue(
         &mut self,
-        (input, exit, is_settled): (PortId, u32, bool),
+        (input, way, is_settled): (PortId, Way, bool),
         words: &warpsim_model::Header,
         network: &Network,
         wires: &mut Wires,
@@ -168,10 +164,10 @@ impl Router {
         let (Some(header), Queues::Voq(queues)) = (Header::of(words), &mut self.queues) else {
             return declined();
         };
-        let (exit, now) = (Exit::from_bits(exit), wires.moment());
-        let (port, hop) = (&self.ports[exit.output], exit.hop(header, network));
+        let (hop, now) = (way.hop(), wires.moment());
+        let port = &self.ports[hop.output];
         let is_settled = is_settled
-            || exit.is_never_turned(input, self.first_endpoint_port)
+            || super::is_never_turned([input, hop.output], self.first_endpoint_port)
             || port.load_at(network, now) < network.routing.waypoints_from;
         if port.fragile || !is_settled {
             return false;
@@ -190,36 +186,10 @@ impl Router {
         if !port.is_only_counted(slot, now.time()) {
             return declined();
         }
-        let times = [now.time(), port.free_at];
-        self.send_on((input, header, words), (exit, slot), network, wires);
-        let Ports { all, counters, .. } = &mut self.ports;
+        let (times, Ports { all, counters, .. }) = ([now.time(), port.free_at], &mut self.ports);
+        send_on(all, (input, words), (way, slot), network, wires);
         all[hop.output.index()].update_counters(&mut counters[hop.output.index()], times, hop.bytes, network);
         true
-    }
-
-    /// Books a packet that has its credit, and sends it and the credit for the room that it leaves.
-    #[inline(always)]
-    fn send_on(
-        &mut self,
-        (input, header, words): Arrival,
-        (exit, slot): (Exit, Slot),
-        network: &Network,
-        wires: &mut Wires,
-    ) {
-        let (ports, hop) = (&mut self.ports.all[..], exit.hop(header, network));
-        let port = &mut ports[exit.output.index()];
-        let link = network.timings.of(port.link);
-        // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
-        let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
-        port.note_queue(slot.wait(), hop.bytes, link.rate());
-        port.spend_credit(hop);
-        port.book(slot, hop);
-        // Read again so late, the count of hops takes no register until then.
-        let amend = |words: &mut _| exit.hop(header, network).amend(words);
-        wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, amend);
-        let input = &ports[input.index()];
-        let delay = Time(slot.gone_after + network.timings.of(input.link).credit_lag().0);
-        input.return_credit((header.channel, hop), delay, wires);
     }
 
     #[inline(never)]
@@ -236,7 +206,7 @@ impl Router {
             && !matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
         let Some(header) = Header::of(words).filter(|_| !may_turn) else { return false };
         let Some(exit) = self.chosen_exit((input, header), loads, network, wires) else { return false };
-        self.try_forward((input, header, words), (exit, false), network, wires)
+        self.try_exit((input, header, words), (exit, false), network, wires)
     }
 
     /// The way out of a packet that may have several, if it can be [foreseen](crate::routing::Routing::foresee).
@@ -278,6 +248,33 @@ impl Router {
             channel: routing.channel(header, class),
         })
     }
+}
+
+/// Books a packet that has its credit, and sends it and the credit for the room that it leaves.
+#[inline(always)]
+fn send_on(
+    ports: &mut [Port],
+    (input, words): Arrival,
+    (way, slot): (Way, Slot),
+    network: &Network,
+    wires: &mut Wires,
+) {
+    let hop = way.hop();
+    let port = &mut ports[hop.output.index()];
+    let link = network.timings.of(port.link);
+    // Such a slot's wait, a packet's time and a scenario's delays are all far too short to overflow.
+    let flight = Time(port.flight(slot, link.delay()).0 + link.latency().0);
+    port.spend_credit(hop);
+    port.book(slot, hop);
+    wires.send_packet(port.peer, port.peer_port.0 % PORTS, flight, words, |words| words[7] = way.last_word());
+    let (input, credit) = (&ports[input.index()], way.credit());
+    let delay = Time(slot.gone_after + network.timings.of(input.link).credit_lag().0);
+    wires.return_credit(
+        input.peer,
+        delay,
+        Credit::truncated(input.peer_port.0, credit.channel(), hop.bytes),
+        credit.port(),
+    );
 }
 
 /// Unless each way out says that it is rare, the compiler takes the end of the hop for rare, and gives it no registers.

@@ -5,11 +5,11 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Event, Impossible, LpId, Model};
 
 use super::order::Order;
 use crate::block::calendar::sorting::Ticket;
-use crate::block::quantum_room::Late;
+use crate::block::quantum_room::{Late, Ways};
 use crate::block::{Bug, FastPathFailure, Lp};
 use crate::current_event::{self, CurrentEvent};
 use crate::ledger::Counting;
@@ -43,10 +43,15 @@ pub(super) struct Run<'a, M: Model> {
     pub has_hops: bool,
     /// Whether the LPs may have left the cache.
     pub is_cold: bool,
-    /// A number for each ticket: the way that its packet is to hop, for so many as are `routed`. Where there are no hops,
-    /// they are for [fetching ahead](super::fetching).
+    /// A number for each ticket, for [fetching ahead](super::fetching).
     pub notes: &'a mut [u32],
+    pub ways: &'a mut Ways,
+    /// How many tickets have their ways.
     pub routed: usize,
+    /// The places of the packets and of the envelopes that have no tickets, and are yet to run.
+    pub leaders: [&'a [u32]; 2],
+    /// How many tickets are those of packets.
+    pub packet_tickets: usize,
     pub tickets: &'a [Ticket],
     /// Which of those is that of the hop that is running. Outside a streak of hops, it is the next.
     pub in_hand: usize,
@@ -54,7 +59,7 @@ pub(super) struct Run<'a, M: Model> {
     /// How many alarms have run that had no place.
     pub alarms: usize,
     pub totals: &'a mut Totals,
-    /// How many of the events are counted otherwise: credits that were recalled, and envelopes that became the alarm.
+    /// How many of the events are counted otherwise: credits that were recalled.
     pub recalled: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Bug)>,
@@ -183,11 +188,12 @@ impl<M: Model> Run<'_, M> {
         Ok(())
     }
 
-    /// The same for a batch at an LP, whose sends were made at the times of these `departures`.
+    /// The same for a call that has advanced an LP.
     #[inline(never)]
-    pub fn attend_to_batch(&mut self, lp: LpId, departures: &[Time]) -> Result<(), Impossible> {
-        self.call.effects.quantum.needs_attention = false;
-        for (sent, &time) in self.call.effects.sends.iter().zip(departures) {
+    pub fn attend_to_advance(&mut self, lp: LpId) -> Result<(), Impossible> {
+        let effects = &mut *self.call.effects;
+        effects.quantum.needs_attention = false;
+        for (sent, time) in effects.sends.iter().zip(effects.departures.drain(..)) {
             self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
         }
         self.sort_out_effects();
@@ -224,7 +230,7 @@ impl<M: Model> Run<'_, M> {
         self.events.push(envelope);
     }
 
-    /// After a failure in a hop or a visit. The handler might have failed otherwise, or not at all, and no state is kept
+    /// After a failure in a hop, or in advancing an LP. The handler might have failed otherwise, or not at all, and no state is kept
     /// to try it on. So GVT must not pass any of these events.
     #[cold]
     pub fn abandon(&mut self) {
@@ -242,7 +248,7 @@ impl<M: Model> Run<'_, M> {
         let effects = &mut *self.call.effects;
         effects.clear();
         effects.quantum.early.recalled.clear();
-        (effects.departures, effects.quantum.needs_attention) = (None, false);
+        effects.quantum.needs_attention = false;
     }
 
     /// Describes the handler's failure at the event in hand. Only earlier events still matter, since one of them may fail too.
@@ -266,11 +272,14 @@ impl<M: Model> Run<'_, M> {
         self.limit = trigger.key;
         self.late.retain(|&Reverse((_, key, _))| key < trigger.key);
         // Those are left to run as late ones.
-        for &Ticket { rank, place } in &std::mem::take(&mut self.tickets)[std::mem::take(&mut self.in_hand)..]
-        {
+        let tickets = &std::mem::take(&mut self.tickets)[std::mem::take(&mut self.in_hand)..];
+        let leaders = std::mem::take(&mut self.leaders).into_iter().flatten().copied();
+        for place in tickets.iter().map(|ticket| ticket.place).chain(leaders) {
             let key = self.order.key_at(place, self.arrivals, self.events);
+            let rank = self.order.rank(self.receiver(place), key.time());
             self.late.extend((key < self.limit).then_some(Reverse((rank, key, place))));
         }
+        self.packet_tickets = 0;
     }
 }
 

@@ -15,6 +15,7 @@ pub enum Message {
     Fuse { is_maintenance: bool },
     Credit(Credit),
     Packet { port: u16, hops: u8, stamp: u64 },
+    WakeUp,
 }
 
 impl Event for Message {
@@ -28,6 +29,7 @@ impl Event for Message {
             | Self::Alarm(_)
             | Self::Acknowledgement { .. }
             | Self::Credit(_)
+            | Self::WakeUp
             | Self::Packet { .. } => false,
         }
     }
@@ -51,6 +53,14 @@ impl Event for Message {
 
     fn as_alarm(&self) -> Option<u32> {
         if let Self::Alarm(rings) = *self { Some(rings.into()) } else { None }
+    }
+
+    fn likeness(&self) -> u8 {
+        match *self {
+            Self::Packet { hops, .. } => hops,
+            Self::Alarm(rings) => rings,
+            _ => 0,
+        }
     }
 
     fn from_alarm(rings: u32) -> Option<Self> {

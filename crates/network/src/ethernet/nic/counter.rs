@@ -1,15 +1,15 @@
-//! Counting the packets that NICs send and deliver. A tour of visits adds most of them up here, and observes only the sums.
+//! Counting the packets that NICs send and deliver. Those of a quantum are mostly added up here, and it observes only the sums.
 
 use std::ops::Range;
 
-use warpsim_model::Time;
+use warpsim_model::{Distribution, Time};
 
 use crate::packet::Leg;
 use crate::report::{Deliveries, Delivery, Observation};
 use crate::{AnyNetwork, Context, Network};
 
 /// A longer latency could make a sum overflow.
-const LONGEST_LATENCY: Time = Time(1 << 31);
+pub const LONGEST_LATENCY: Time = Time(1 << 31);
 
 pub trait Counter {
     /// A packet begins to leave now, for the first time.
@@ -54,9 +54,49 @@ impl Summing {
     }
 
     #[inline(never)]
-    fn move_on(&mut self, network: &Network, cx: &mut Context<impl AnyNetwork>) {
+    fn move_to(&mut self, now: Time, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         self.flush(cx);
-        self.period = network.recording.plain_period(cx.now(), network.links.longest_packet_time);
+        self.period = network.recording.plain_period(now, network.links.longest_packet_time);
+    }
+
+    /// Goes to the period that holds a `time`, or that begins just after it.
+    #[inline(always)]
+    pub fn period_of(
+        &mut self,
+        time: Time,
+        network: &Network,
+        cx: &mut Context<impl AnyNetwork>,
+    ) -> Range<Time> {
+        if time >= self.period.end
+            || time.saturating_add(network.links.longest_packet_time) < self.period.start
+        {
+            self.move_to(time, network, cx);
+        }
+        self.period.clone()
+    }
+
+    /// So many new packets have left within its period.
+    #[inline(always)]
+    pub fn count_sent_many(&mut self, packets: u32) {
+        self.sent += packets;
+    }
+
+    /// Some routine packets have come within its period, with this `least` latency. If their message is measured, all are given.
+    #[inline(always)]
+    pub fn count_delivered_many(
+        &mut self,
+        (all, least): (Deliveries, Time),
+        latencies: Option<impl Iterator<Item = Time>>,
+        cx: &mut Context<impl AnyNetwork>,
+    ) {
+        self.delivered.merge(all);
+        match latencies {
+            Some(_) if Distribution::are_alike(least.0, all.latency_max) => {
+                cx.observe(Observation::Latencies { least, of: all })
+            }
+            Some(latencies) => latencies.for_each(|latency| cx.observe(Observation::Latency(latency))),
+            None => {}
+        }
     }
 
     #[cold]
@@ -64,7 +104,7 @@ impl Summing {
     fn count_unusual(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         OneByOne.count_delivered(delivery, network, cx);
         if cx.now() >= self.period.end {
-            self.move_on(network, cx);
+            self.move_to(cx.now(), network, cx);
         }
     }
 }
@@ -79,7 +119,7 @@ impl Counter for Summing {
         std::hint::cold_path();
         OneByOne.count_sent(network, cx);
         if cx.now() >= self.period.end {
-            self.move_on(network, cx);
+            self.move_to(cx.now(), network, cx);
         }
     }
 
@@ -90,7 +130,7 @@ impl Counter for Summing {
         if !(is_usual && self.period.contains(&time)) {
             return self.count_unusual(delivery, network, cx);
         }
-        self.delivered.add(delivery);
+        self.delivered.add(time, latency, delivery.hops);
         if measured {
             cx.observe(Observation::Latency(latency));
         }

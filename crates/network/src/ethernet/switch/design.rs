@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Random, Time};
 
 use super::features::Features;
+use super::weights::Weights;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::{Paths, bytes_in};
 use crate::ids::{PortId, RouterId};
@@ -28,6 +29,8 @@ const FRACTION: u32 = 20;
 pub struct SwitchDesign {
     /// One more than the highest priority class of any traffic.
     pub classes: u8,
+    /// Without these, a higher class always goes first.
+    pub class_weights: Option<Weights>,
     pub buffer: Buffer,
     /// By variant of router.
     sizes: Vec<Sizes>,
@@ -126,6 +129,8 @@ pub struct Headroom {
 pub struct Limits {
     /// Each private queue's bytes.
     pub queue: u32,
+    /// While no more bytes wait, a newcomer has room and is not marked.
+    pub calm: u32,
     /// About the longest that a packet can wait behind those of its class, at the link's full rate.
     pub queue_time: Time,
     /// How long a full control queue takes to send.
@@ -149,6 +154,12 @@ impl Marking {
     #[inline(always)]
     pub fn may_mark(&self, bytes: u32) -> bool {
         bytes > self.min
+    }
+
+    /// The longest queue that it never marks.
+    #[inline(always)]
+    pub fn least(&self) -> u32 {
+        self.min
     }
 
     /// Whether to mark a packet that is in a queue of so many `bytes`.
@@ -242,9 +253,12 @@ impl SwitchDesign {
                 .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
                 .map_or(Marking::NEVER, |marking| marking.scaled(share));
             let on_arrival = ecn.and_then(|ecn| ecn.on_arrival).unwrap_or(features.marks_on_arrival);
+            // The packet that is leaving counts too, so it takes two for one to wait.
+            let room = ((queue as f64 * share) as u32).max(queue.clamp(packet, 2 * packet) as u32);
+            let calm = (room - packet as u32).min(if on_arrival { marking.min } else { u32::MAX });
             Ok(Limits {
-                // The packet that is leaving counts too, so it takes two for one to wait.
-                queue: ((queue as f64 * share) as u32).max(queue.clamp(packet, 2 * packet) as u32),
+                queue: room,
+                calm,
                 queue_time: rate.time_for(Bytes(queue)),
                 control_backlog: control_queue.or(private(2 * queue)).map_or(Time::MAX, |bytes| {
                     link.bandwidth.time_for(Bytes((bytes as f64 * share).ceil() as u64))
@@ -269,6 +283,11 @@ impl SwitchDesign {
         let control_weight = control_weight.transpose()?.map(|weight| weight as u32);
         let design = Self {
             classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
+            class_weights: given
+                .class_weights
+                .as_deref()
+                .map(|it| Weights::new(it, parts.classes))
+                .transpose()?,
             buffer,
             sizes,
             limits,

@@ -21,16 +21,14 @@ pub struct Queues {
 #[derive(Default, Serialize, Deserialize, Portable)]
 pub struct Totals {
     pub bytes: u64,
-    /// It is zero if only [plain](Frame::is_plain) packets wait.
-    pub unusual: u32,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize, Portable)]
 pub struct Queue {
     frames: Ring,
     bytes: u32,
-    /// How many packets there are up to the last that is not plain.
-    unusual: u32,
+    /// If classes have weights: how far it is ahead of its share of the link.
+    pub lead: u32,
 }
 
 impl Queues {
@@ -51,9 +49,10 @@ impl Queues {
         (&mut self.queues[first..first + classes], &mut self.totals)
     }
 
-    /// Frees the memory of those that are empty.
-    pub fn release_empty(&mut self) {
-        self.queues.iter_mut().filter(|queue| queue.bytes == 0).for_each(|queue| *queue = Queue::default());
+    /// Frees the memory of an output at which nothing waits.
+    #[inline(never)]
+    pub fn release(&mut self, output: PortId) {
+        self.of_output(output).0.iter_mut().for_each(|queue| queue.frames = Ring::default());
     }
 
     /// Brings all but the packets into the cache.
@@ -89,12 +88,6 @@ impl Queue {
         self.frames.push(frame);
     }
 
-    /// Notes that its last packet is not plain.
-    pub fn note_unusual(&mut self, totals: &mut Totals) {
-        totals.unusual -= std::mem::replace(&mut self.unusual, self.frames.len());
-        totals.unusual += self.unusual;
-    }
-
     /// Of a queue that has a packet.
     #[inline(always)]
     pub fn first(&self) -> &Frame {
@@ -112,10 +105,6 @@ impl Queue {
         self.frames.remove_first();
         self.bytes -= bytes;
         totals.bytes -= u64::from(bytes);
-        if self.unusual > 0 {
-            std::hint::cold_path();
-            (self.unusual, totals.unusual) = (self.unusual - 1, totals.unusual - 1);
-        }
     }
 
     pub fn last(&self) -> Option<&Frame> {
@@ -141,10 +130,10 @@ impl Queue {
         self.frames.release_spare();
     }
 
-    /// Prefetches about so many `packets` from its first packet on, and from its last.
+    /// Prefetches a quantum's worth of packets from its first on, and room for as many.
     #[inline(always)]
-    pub fn prefetch(&self, packets: u32) {
-        self.frames.prefetch(packets);
+    pub fn prefetch(&self) {
+        self.frames.prefetch();
     }
 }
 
