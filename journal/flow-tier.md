@@ -62,7 +62,7 @@ dominated would cut that. In the step itself a third goes on the seats of rings.
 
 ## Accuracy
 
-`scripts/compare-flow` draws the cases. Seed 1 was looked at throughout, and seed 2 for the last choice below. Seed 3 was drawn once the code was done, and
+`scripts/compare-flow` draws the cases. Seed 1 was looked at throughout, and seed 2 for the last choice below. Seed 3 was drawn late, and led to no change;
 [the guide](../docs/estimates.md#its-errors) has its figures.
 
 | under `uet` and credits | cases | median | nine in ten | tau |
@@ -82,4 +82,5 @@ Two larger cases: `step-256` is within 0.01%, and two layers of DeepSeek on 288 
   the way back if they are over 5% of the payload.
 - **Go-back-N with adaptive routing** was 93% short, since reordering is what takes its time. It is refused.
 - **A NIC with credits sends in order, but not strictly.** The prototype had each message wait for all earlier ones. In lists of messages that was often 16 to 28% too long, since a message whose window
-  is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. It is also the rule of the other transports, so it stayed.
+  is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. That stayed for timed lists.
+  We first made it the rule for all, which made a binomial scatter 68% too long: a tree counts on its furthest child being served first. Other lone messages keep the NIC's order.

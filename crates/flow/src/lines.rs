@@ -18,6 +18,12 @@ impl Line {
     pub fn of(ends: [EndpointId; 2], is_switched: bool, entry: EntryId, view: View) -> Option<Self> {
         (is_switched || !view.has_own_connections(entry)).then(|| Self(ends, view.classes[entry.index()]))
     }
+
+    /// The one that has all of its source's messages, wherever they go.
+    pub fn for_any_destination(self) -> Self {
+        let Self([from, _], class) = self;
+        Self([from, EndpointId(u32::MAX)], class)
+    }
 }
 
 /// For each line that is busy, those that wait.

@@ -54,7 +54,12 @@ impl Messages {
 
     pub fn line(&self, id: usize, medium: &Medium) -> Option<Line> {
         let Journey { message, ends, is_switched, .. } = self.all[id];
-        Line::of(ends, is_switched, message.entry, medium.view)
+        // An algorithm counts on the order in which such a NIC sends. In a list, messages often wait for windows, and step aside.
+        let is_in_order = !is_switched
+            && medium.view.sends_in_order()
+            && !medium.view.traffic[message.entry.index()].is_timed();
+        let line = Line::of(ends, is_switched, message.entry, medium.view);
+        if is_in_order { line.map(Line::for_any_destination) } else { line }
     }
 
     pub fn demand(&mut self, id: usize, medium: &mut Medium) -> Rc<Demand> {
