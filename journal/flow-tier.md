@@ -62,7 +62,7 @@ dominated would cut that. In the step itself a third goes on the seats of rings.
 
 ## Accuracy
 
-`scripts/compare-flow` draws the cases. Seed 1 was looked at throughout, and seed 2 for the last choice below. Seed 3 was drawn once the code was done, and
+`scripts/compare-flow` draws the cases. Seed 1 was looked at throughout, and seed 2 for the last choice below. Seed 3 was drawn late, and led to no change;
 [the guide](../docs/estimates.md#its-errors) has its figures.
 
 | under `uet` and credits | cases | median | nine in ten | tau |
@@ -78,6 +78,9 @@ Two larger cases: `step-256` is within 0.01%, and two layers of DeepSeek on 288 
   long, and `axes` on a torus 30%. A block now waits for half of them, which leaves −2 to +11%, and 9%. That half is the only constant that was chosen with errors in view.
 - **A silent failure costs a timeout.** With credits and `[hello]`, an all-to-all was 83% short. Flows that cross such a link now wait for one timeout, which leaves 0.0%. Under `uet` it is still 28% short.
   A failure that routers see at once loses a packet only now and then, so nothing is added for it.
+- **Acknowledgements** were all charged to the way there. Among 2,000 of the random tests' scenarios, one-way traffic in tiny packets was then nearly twice too long. They now take
+  the way back if they are over 5% of the payload.
 - **Go-back-N with adaptive routing** was 93% short, since reordering is what takes its time. It is refused.
 - **A NIC with credits sends in order, but not strictly.** The prototype had each message wait for all earlier ones. In lists of messages that was often 16 to 28% too long, since a message whose window
-  is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. It is also the rule of the other transports, so it stayed.
+  is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. That stayed for timed lists.
+  We first made it the rule for all, which made a binomial scatter 68% too long: a tree counts on its furthest child being served first. Other lone messages keep the NIC's order.
