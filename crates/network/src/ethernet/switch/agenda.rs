@@ -73,12 +73,6 @@ impl Agenda {
             .flat_map(|(nth, &word)| bits(word).map(move |bit| PortId((64 * nth + bit) as u16)))
     }
 
-    /// How many they are.
-    #[inline(always)]
-    pub fn len(&self) -> usize {
-        self.listed.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
     /// The bits, for someone who goes through the outputs and sets them anew.
     #[inline(always)]
     pub fn words_mut(&mut self) -> &mut [u64] {

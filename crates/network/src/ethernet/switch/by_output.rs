@@ -19,8 +19,6 @@ use crate::ids::PortId;
 
 /// An output's queue is fetched so many outputs ahead.
 const AHEAD: usize = 3;
-/// No more frames and busy outputs than this, together, are quicker to take in the order of time.
-const FEW: usize = 3;
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -33,8 +31,7 @@ impl Switch {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let interval = self.records.interval_from(cx.now(), network);
-        let is_few = frames.len() <= FEW && frames.len() + self.derived.agenda(&self.ports).len() <= FEW;
-        if !is_few && self.may_go_by_output(frames.len(), network) {
+        if self.may_go_by_output(frames.len(), network) {
             let is_sound =
                 !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
             if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
