@@ -73,7 +73,7 @@ A ring's packet takes about 1,100 instructions: 470 in the NIC, 240 at outputs, 
 | fetching the ports of a switch's few frames | 1.05 | 1.00 |
 
 **Where a call has few packets, it is slower than events were.** That is so where a packet lasts about as long as the lookahead. With links of 100 and 200 ns, a shift under `uet` took 1.45 times as long
-at 25 Gbit/s, 1.25 times at 100 and 1.05 times at 400. Going in the order of time takes 21% off the first, and adds 13% to the second. So a switch now does that for up to three frames and busy outputs.
+at 25 Gbit/s, 1.25 times at 100 and 1.05 times at 400. Going in the order of time takes 21% off the first, and adds 13% to the second. Doing so for up to three frames and busy outputs (4215d380) gained nothing, in one run of a test build, and was taken out.
 
 | also tried | result |
 | --- | --- |
