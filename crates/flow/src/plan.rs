@@ -121,6 +121,8 @@ struct Sums {
     /// The longest latency, and the longest of those that cross the fabric.
     latency: f64,
     fabric_latency: f64,
+    /// The longest time that one takes to leave, which may be its window's doing.
+    transfer: f64,
     /// That of the first to cross the fabric, or else of the first.
     line: Option<Line>,
 }
@@ -199,7 +201,7 @@ impl Walk<'_, '_> {
     }
 
     /// A block takes each link of its ring in turn, so a step takes the mean link's time, unless a resource is `busy` for longer, or a
-    /// rank is.
+    /// rank or a connection is.
     fn time_of_ring(&self, first_step: f64, busy: f64, steps: f64, groups: usize) -> f64 {
         let sum =
             |seats: &[Seat]| seats.iter().step_by(self.rings).map(|it| it.heard_at + it.work).sum::<f64>();
@@ -212,7 +214,7 @@ impl Walk<'_, '_> {
         let own = self.latest(|seat| seat.sent_at.max(seat.work)) + self.hop;
         let shared = self
             .latest(|seat| seat.work * self.rings as f64)
-            .max(self.hosts.iter().copied().fold(busy, f64::max));
+            .max(self.hosts.iter().copied().fold(busy.max(self.sums.transfer), f64::max));
         (steps * (mean + self.hop) - self.hop).max(first_step + (steps - 1.0) * own.max(shared))
     }
 
@@ -233,6 +235,7 @@ impl Walk<'_, '_> {
             self.sums.messages += 1.0;
             self.sums.bytes += size.0 as f64;
             self.sums.latency = self.sums.latency.max(leg.latency);
+            self.sums.transfer = self.sums.transfer.max(leg.transfer);
             let (to, left_at) = (peer as usize * self.rings + action.ring as usize, ready + leg.transfer);
             if self.is_one_step {
                 self.seats[to].heard_at = self.seats[to].heard_at.max(left_at + leg.latency);

@@ -112,7 +112,7 @@ fn each_kind_of_traffic_is_near_its_packets() {
             "traffic = [{{ kind = 'alltoall', size = '128KiB', name = 'a' }}, {{ kind = 'alltoall', size = '128KiB', {keys} }}]"
         )
     };
-    let cases: [(&str, &[&str]); 14] = [
+    let cases: [(&str, &[&str]); 15] = [
         ("forwarded tokens", &[]),
         ("skewed experts", &[EXPERTS]),
         ("teams with stragglers", &[DENSE]),
@@ -143,6 +143,15 @@ fn each_kind_of_traffic_is_near_its_packets() {
         ),
         ("one job after another", &[NO_SERVERS, CREDITS, &two("after = 'a', start = '100us'")]),
         ("a higher class", &[NO_SERVERS, CREDITS, FULL_TREE, &two("class = 1")]),
+        (
+            "a ring whose longest hop is held by its window",
+            &[
+                NO_SERVERS,
+                FULL_TREE,
+                "transport = { kind = 'uet', window = '16KiB' }",
+                "traffic = [{ kind = 'allreduce', algorithm = 'ring', size = '16MiB' }]",
+            ],
+        ),
         ("a small window", &[NO_SERVERS, CREDITS, PERMUTATION, "transport = { window = '8KiB' }"]),
     ];
     cases.into_iter().for_each(|(name, changes)| Design::new(changes).assert_within(12.0, name));
@@ -270,9 +279,13 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
         )
     };
     let in_network = "traffic = [{ kind = 'allreduce', size = '1MiB', algorithm = 'in-network' }]";
-    let cases: [(&str, &[&str]); 11] = [
+    let cases: [(&str, &[&str]); 12] = [
         ("links.loss", &[&links("loss = 1e-4")]),
         ("links.slow", &[&links("slow = [{ router = 0, bit_error_rate = 1e-9 }]")]),
+        (
+            "links.slow",
+            &[&links("slow = [{ routers = [0, 4], factor = 0.25 }]"), "routing = { kind = 'spray' }"],
+        ),
         ("router.buffer", &[&CREDITS.replace("128KiB", "8KiB")]),
         ("router.queue", &["router = { kind = 'ethernet', delay = '300ns', queue = '9KiB' }"]),
         ("routing.kind", &[&CREDITS.replace("adaptive", "ugal")]),
@@ -296,9 +309,13 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
 fn what_flows_know_little_of_gets_a_warning() {
     let incast = "{ kind = 'incast', arrivals = 'together', messages = 1, size = '4MiB', endpoints = { first = 8, count = 8 }, to = [0] }";
     let victim = "{ kind = 'allreduce', size = '4MiB', start = '50us', endpoints = { list = [1, 17] } }";
-    let cases: [(&[&str], &[&str]); 6] = [
+    let cases: [(&[&str], &[&str]); 7] = [
         (&[], &[]),
         (&["dcqcn"], &["transport = { kind = 'roce' }", "router = { kind = 'ethernet', delay = '300ns' }"]),
+        (
+            &["tuned_control"],
+            &["transport = { kind = 'uet', congestion_control = { kind = 'rccc', grant_rate = 0.3 } }"],
+        ),
         (&["latency_bound"], &[NO_SERVERS, "traffic = [{ kind = 'allreduce', size = '4KiB' }]"]),
         (&["incast_victims"], &[NO_SERVERS, CREDITS, &format!("traffic = [{incast}, {victim}]")]),
         (&[], &[NO_SERVERS, CREDITS, &format!("traffic = [{incast}]")]),

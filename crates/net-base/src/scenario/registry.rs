@@ -19,6 +19,13 @@ use crate::scenario::text_or_table::text_or_table;
 #[serde(transparent)]
 pub struct KindTable(Table);
 
+impl KindTable {
+    /// Whether it gives anything but its `kind`.
+    pub fn has_keys(&self) -> bool {
+        self.0.keys().any(|key| key != "kind")
+    }
+}
+
 /// [`Registry::describe`] fills this in.
 impl JsonSchema for KindTable {
     fn schema_name() -> std::borrow::Cow<'static, str> {

@@ -68,6 +68,11 @@ impl View<'_> {
         let doubts = [
             (is_dcqcn, "dcqcn", DCQCN),
             (
+                network.nic.as_ref().is_some_and(|nic| nic.is_control_tuned),
+                "tuned_control",
+                "Flows fill their links, whatever the keys of `transport.congestion_control` say. With yours, packets may not.",
+            ),
+            (
                 network.ethernet.is_none() && network.router.queueing == Queueing::Fifo,
                 "head_of_line",
                 "Packets that wait in FIFOs block those behind them, and flows don't. The estimate may be far too short.",
@@ -102,10 +107,15 @@ impl View<'_> {
         let errors_key = if links.given.bit_error_rate > 0.0 { "links.bit_error_rate" } else { "links.slow" };
         let goes_back = network.nic.as_ref().is_some_and(|nic| !nic.is_selective)
             && self.spreading() != Spreading::Pinned;
+        // A packet that is dropped at a slow link is sent again on another path, so that link does not set the pace.
+        let shuns_slow_links = links.numbers().any(|link| links.condition(link).share < 1.0)
+            && self.spreading() == Spreading::Even
+            && !self.is_lossless();
         let has_weights = network.ethernet.as_ref().is_some_and(|it| it.switch.class_weights.is_some());
         let spots = [
             (links.given.loss > 0.0, "links.loss", "packets that links corrupt"),
             (has_errors, errors_key, "packets that links corrupt"),
+            (shuns_slow_links, "links.slow", "packets that are sprayed onto slow links, and dropped there"),
             (self.has_unnoticed_outage(), "faults", "a link that loses packets and is never noticed"),
             (goes_back, "transport.recovery", "go-back-N where packets overtake each other"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),

@@ -324,7 +324,8 @@ fn a_copy_from_before_a_move_names_no_time_until_it_takes_over_and_then_none_tha
     let mut site = put_back_after(&[(0..3, ""), (3..6, "")]);
     let earlier = site.lines().len();
     let is_silent = |site: &Site| site.lines()[earlier..].iter().all(|(_, line)| !line["time_ps"].is_u64());
-    let starts: [(&str, fn(&mut Site)); 3] = [
+    type Start = fn(&mut Site);
+    let starts: [(&str, Start); 3] = [
         ("no commit is announced", |site| site.run(&["--sequential", "--until", "1us"])),
         ("is found again", |site| site.run(&["--workers", "1"])),
         ("is found again", launch_on_own_disks),

@@ -50,8 +50,9 @@ pub struct NicDesign {
     ladder: Ladder,
     /// For each pair and class, unless each message has its own.
     pub connections: Option<u16>,
-    /// The congestion control's `kind`.
+    /// The congestion control's `kind`, and whether the scenario gives any of its keys.
     pub control_name: &'static str,
+    pub is_control_tuned: bool,
     /// What it needs, and the window, on the longest path from the fastest link.
     pub needs: Needs,
     pub window: Bytes,
@@ -250,6 +251,7 @@ impl NicDesign {
             needs,
             window: fastest.window,
             control_name: kind.name,
+            is_control_tuned: table.has_keys(),
             load_balancing,
             entropies: entropies as u32,
             freeze: KEYS.delay("freeze_for", given.freeze_for.unwrap_or(DEFAULT_FREEZE))?,
