@@ -258,31 +258,24 @@ impl Incoming {
         })
     }
 
-    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). They are given
-    /// from the `latest` back.
+    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). If any are
+    /// `held` after its last acknowledgement, it is told how many, when the first came, and the latest.
     #[inline(always)]
     pub fn receive_expected(
         &mut self,
         count: u32,
-        mut latest: impl Iterator<Item = (Time, Frame)>,
+        held: Option<(u32, Time, (Time, Frame))>,
         design: &NicDesign,
     ) {
-        let (mut held, mut unacknowledged) = (0, self.unacknowledged);
-        for _ in 0..count {
-            (held, unacknowledged) = (held + 1, unacknowledged + design.full_bytes);
-            if unacknowledged >= design.ack_every {
-                (held, unacknowledged) = (0, 0);
-            }
-        }
-        if held < count {
-            self.bytes = self.bytes.wrapping_add((count - held) * design.full_bytes);
+        let answered = count - held.map_or(0, |(held, ..)| held);
+        if answered > 0 {
+            self.bytes = self.bytes.wrapping_add(answered * design.full_bytes);
             self.note_acknowledgement();
         }
         self.received.cumulative += count;
-        if let Some((time, frame)) = (held > 0).then(|| latest.next()).flatten() {
-            let first = latest.take(held as usize - 1).last().map_or(time, |(first, _)| first);
+        if let Some((held, first, (time, latest))) = held {
             self.count(held * design.full_bytes, first);
-            self.hold(&frame, self.received.cumulative - 1, time);
+            self.hold(&latest, self.received.cumulative - 1, time);
         }
     }
 

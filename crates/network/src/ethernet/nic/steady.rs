@@ -27,8 +27,9 @@ struct Survey {
     /// How many frames are steady, and the time of the next or else the end.
     frames: usize,
     through: Time,
-    /// A bit for each of those that is or draws an acknowledgement.
+    /// A bit for each of those that is or draws an acknowledgement, and for each that is data.
     stops: u32,
+    data: u32,
     /// The data packets among them, and their least latency.
     packets: Deliveries,
     least: Time,
@@ -84,8 +85,14 @@ impl Endpoint {
         }
         if let Some((_, connection)) = incoming.filter(|_| found.packets.packets > 0) {
             let read = |nth| frames.get(nth).map(|(time, _, header)| (time, Frame::read(0, header)));
+            let held =
+                found.data & u32::MAX.unbounded_shl(u32::BITS - (found.data & found.stops).leading_zeros());
+            let ends = held
+                .checked_ilog2()
+                .and_then(|last| read(held.trailing_zeros() as usize).zip(read(last as usize)));
+            let held = ends.map(|((first, _), latest)| (held.count_ones(), first, latest));
+            connection.receive_expected(found.packets.packets, held, design);
             let packets = (0..taken).filter_map(read).filter(|(_, frame)| frame.kind() == Kind::Data);
-            connection.receive_expected(found.packets.packets, packets.clone().rev(), design);
             host.bytes_received += u64::from(found.packets.packets) * u64::from(network.transport.mtu);
             let is_measured = connection.is_measured && network.recording.window.from() <= start;
             let latencies = packets.map(|(time, frame)| time - frame.sent());
@@ -103,7 +110,8 @@ fn survey(
     expected: &Expectation,
     (nic, network): (&NicContext, &Network),
 ) -> Survey {
-    let mut found = Survey { frames: 0, through, stops: 0, packets: Deliveries::default(), least: Time::MAX };
+    let mut found =
+        Survey { frames: 0, through, stops: 0, data: 0, packets: Deliveries::default(), least: Time::MAX };
     let mut unacknowledged = expected.unacknowledged;
     for (time, _, header) in frames.iter() {
         let frame = Frame::read(0, header);
@@ -116,6 +124,7 @@ fn survey(
             && latency < LONGEST_LATENCY
         {
             found.packets.add(time, latency, frame.hops());
+            found.data |= 1 << found.frames;
             (found.least, unacknowledged) =
                 (found.least.min(latency), unacknowledged + nic.design.full_bytes);
             if unacknowledged >= nic.design.ack_every {
