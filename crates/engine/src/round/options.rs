@@ -79,6 +79,8 @@ pub struct Tuning {
     pub least_step: usize,
     /// Whether each call that [advances](warpsim_model::Advance) an LP is split at random, to check that this changes nothing.
     pub splits_calls: bool,
+    /// A stage of a quantum has leaders only if it has so many events. Fewer are quicker to sort.
+    pub least_lined_up: usize,
     /// The most speculative work that a worker's own blocks do in one round.
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
@@ -123,6 +125,7 @@ impl Default for Tuning {
             safe_stretch: 16_384,
             least_step: 64,
             splits_calls: false,
+            least_lined_up: 16,
             speculation: 4096,
             solo_round: 48,
             thin_round: 80,

@@ -109,7 +109,8 @@ impl Trial {
         }
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
         if has_extras {
-            setup.options.tuning.splits_calls = self.random.size(3) == 1;
+            let size = self.random.size(3);
+            (setup.options.tuning.splits_calls, setup.options.tuning.least_lined_up) = (size == 1, size);
         }
         if is_cautious {
             (setup.options.optimism, setup.options.is_cautious) = (Optimism::None, true);

@@ -91,6 +91,7 @@ impl BlockedFlows {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
+#[repr(C)]
 pub struct Outbox {
     queue: Backlog,
     windows: Windows,
@@ -141,8 +142,8 @@ impl Outbox {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.queue.prefetch();
+    pub fn prefetch(&self, to_be_added: bool) {
+        self.queue.prefetch(to_be_added);
     }
 
     #[inline(always)]
