@@ -167,6 +167,9 @@ impl<M: Model> Run<'_, M> {
                 false => others.next().map(|nth| turns.others[nth].1),
             };
             let Some(place) = place else { return Ok(()) };
+            if let Some(&(_, later)) = turns.others[others.clone()].get(FETCHED / 2) {
+                prefetch_one(&self.events[later as usize - self.arrivals.len()]);
+            }
             self.running = Running::At(place);
             self.handle_envelope(place, &current_event.marker())?;
             self.attend()?;

@@ -187,6 +187,7 @@ impl<C: Listed> Table<C> {
                 self.extend();
             }
             self.free[slot as usize / WORD] &= !(1 << (slot as usize % WORD));
+            self.prefetch_slot(slot + 2);
             let place = &mut self.slots[slot as usize];
             place.serial = self.next_serial;
             // To drop what is there, it would have to read it.
