@@ -16,7 +16,6 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, Notify};
 
-use super::LinkFailure;
 use crate::PeerConnection;
 use crate::tcp_info::TcpInfo;
 
@@ -26,11 +25,22 @@ const CHECKS: u32 = 5;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const MOST_PROBES: u32 = 127;
 
+/// How a link of a [`Mesh`](crate::Mesh) ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkFailure {
+    /// The peer closed it, so the network between the two works.
+    Closed,
+    /// It could not be opened, or fell silent.
+    Unreachable,
+}
+
 pub(super) struct EventSocket {
     /// The host's threads do not poll it, or every frame would wake one.
     pub stream: TcpStream,
     /// It comes from the TLS handshake, and only the two ends know it.
     pub secret: [u8; 32],
+    /// The life of the peer that this host has dialled, if it has.
+    pub dialled: OnceLock<u64>,
     /// The epoch that uses the socket holds this.
     pub turn: Arc<Mutex<()>>,
 }
@@ -43,7 +53,7 @@ impl EventSocket {
         sockopt::set_tcp_keepcnt(&stream, MOST_PROBES)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         hang_ups.listen_to(&stream);
-        Ok(Self { stream, secret, turn: Arc::default() })
+        Ok(Self { stream, secret, dialled: OnceLock::new(), turn: Arc::default() })
     }
 
     /// Whether it is as good as a new one.
