@@ -22,6 +22,9 @@ use crate::report::Deliveries;
 /// A stretch has no more frames.
 const FRAMES: usize = u32::BITS as usize;
 
+/// It does not pay to begin one that has time for fewer packets after its first.
+const LEAST_PACKETS: u64 = 2;
+
 /// What the first pass has found.
 struct Survey {
     /// How many frames are steady, and the time of the next or else the end.
@@ -51,17 +54,21 @@ impl Endpoint {
         let ([port], true) = (&mut sender.ports[..], design.has_steady_stretches && flows <= 1) else {
             return;
         };
+        let (start, usual) =
+            (sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX)), port.usual(network));
+        if through.saturating_sub(start).0 < LEAST_PACKETS * usual.full.length.0 {
+            return;
+        }
         let is_receiving = !receiver.connections.is_empty();
         let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation()?, it)));
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
         let outgoing = outgoing.filter(|connection| connection.is_steady(through, network));
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
         let is_steady = incoming.is_some() == is_receiving && (outgoing.is_some() || is_idle && is_receiving);
-        let start = sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX));
-        if !is_steady || start > through || port.paused != 0 || port.fragile {
+        if !is_steady || port.paused != 0 || port.fragile {
             return;
         }
-        let (period, usual) = (counter.period_of(start, network, cx), port.usual(network));
+        let period = counter.period_of(start, network, cx);
         let through = through.min(sender.timers.alarm().min(period.end).saturating_sub(Time(1)));
         let busy_until =
             port.free_at.max(through).saturating_add(usual.full.length + usual.ack.length * FRAMES as u64);
