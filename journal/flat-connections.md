@@ -20,6 +20,10 @@ machine that was busy with builds, so only their ratios mean much, and those mov
 
 The two last rows deliver, mark and trim the very packets that the second does, in every slice.
 
+On a machine that ran nothing else, all of this and advancing together took rings from 141 ns to 112, bursts from 696 to 659, `experts` from 2,162 to 1,254, `short` from 4,240 to 1,658, and `rpc` from 1,857 to 1,619.
+**That misses every aim,** which for `short` was five times. The gains are smaller there than on the busy machine, probably since a cache miss costs less.
+Fetching a turn's manifests ahead came later, and took about 8% more off `short`, in one build with a change to the engine's quanta.
+
 ## A frame keeps its 32 bytes
 
 The plan was that a frame names its sender's slot, that an answer echoes the time of sending, and that a message's last packet has its manifest. The bare program does that in 40 bytes, but it has no classes, waypoints,
@@ -59,7 +63,7 @@ The table `messages` needs both ends' times in one row, so a close is sent if th
 
 ## Rings
 
-Rings are bound by instructions: about 1,400 a packet, of which 820 are the switch's and the engine's. Four ways were built to take a NIC through the middle of a message. All gave the same digest.
+Rings are bound by instructions: about 1,400 a packet, of which 820 are the switch's and the engine's. These ways were built to take a NIC through the middle of a message. All gave the same digest.
 
 | | the NIC's instructions a packet | time, with the first loop as 1 |
 | --- | --- | --- |
@@ -67,9 +71,13 @@ Rings are bound by instructions: about 1,400 a packet, of which 820 are the swit
 | One loop over the connections' general steps, with the link, the turn and the statistics looked up once (47222c43) | 540 | 1 |
 | The same, with sends in batches and a band of latencies that need only be added (eacac683) | 560 | 1.01 |
 | One pass that checks the frames, and one that sends from each acknowledgement to the next (7c3f5f2f) | 490 | 0.97 |
-| The same, with the first pass's result in one word of bits (kept) | | 0.96 |
+| The same, with the first pass's result in one word of bits (6c02aa9c) | | 0.96 |
+| The same, and the packets whose acknowledgement is held are found from those bits (kept) | | 0.95 |
 
 We guessed 200 instructions each time, and were wrong for the same reason. A call has under six packets, since the lookahead is 500 ns, and finding that all is steady costs 120 a packet by itself. An acknowledgement costs 400, of which NSCC takes 150.
+
+The kept one states the plain case a second time, in about 150 lines, for 5% over the first loop. The handler never takes it, so the reference checks it: 10,000 small random scenarios had the same totals
+and the same state in every LP at a random cut. No stretch begins that has time for fewer than three packets.
 
 **Vectors over NICs were not built.** The prototype that takes 9 ns a packet keeps a leaf and its 64 NICs in columns, and passes frames between them as rows. Here a NIC is an LP, whose frames come from the calendar and go back
 there one by one, and whose congestion control may be a user's. Lanes would have to gather and scatter all that they use. Even a NIC that cost nothing would leave 60% of the time, so five times needs the leaf and its NICs
