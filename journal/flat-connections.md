@@ -61,6 +61,9 @@ The table `messages` needs both ends' times in one row, so a close is sent if th
 | In a heap for each NIC, with a queue in front in which most timeouts die. | The heap took 22% of the time. It has 500 entries, is cold at each turn, and misses at each level. |
 | At their connection's slot, where the next connection's overwrites them. A scan every 4 to 8 µs sorts those that are near. | 3% for the scans. Only paces, grants and very short timers are in a heap. |
 
+**A bug that an independent check found.** A scan dropped the timeout of a connection that had ended, though that had once been the NIC's alarm. The reference had asked to be woken then and workers had not, so `end_time_ps`
+differed in one scenario of a thousand. Our own comparisons stopped at a cut, and never at the end. A NIC now remembers the last time that it has ever given, and its alarm goes off then.
+
 ## Rings
 
 Rings are bound by instructions: about 1,400 a packet, of which 820 are the switch's and the engine's. These ways were built to take a NIC through the middle of a message. All gave the same digest.

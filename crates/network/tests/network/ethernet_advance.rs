@@ -93,3 +93,28 @@ fn so_they_have_in_three_tiers_with_classes_loss_or_pauses_however_calls_are_spl
     let pauses = BUSY.replace("queue = \"20kB\", trimming = true", "pfc = true, shared_buffer = \"2MB\"");
     assert_states_are_the_references(&Study::whole(&pauses).with(classes), true);
 }
+
+#[test]
+fn a_run_ends_at_the_same_time_though_its_last_timeout_is_dropped() {
+    let study = Study::whole(
+        "seed = 510039
+         topology = { kind = 'fat-tree', radix = 4, tiers = 3 }
+         links = { bandwidth = '400Gbps', latency = { endpoint = '900ns', local = '700ns', global = '2us' } }
+         router = { kind = 'ethernet', delay = '100ns', trimming = true }
+         host.flops = 1e14
+         transport = { kind = 'uet', mtu = '256B', window = '32KiB', retransmit_after = '23us' }
+         traffic = [{ kind = 'allreduce', algorithm = 'direct', size = '208KB', endpoints.count = 2 }]",
+    );
+    let network = study.clone().build().unwrap();
+    let EitherModel::Ethernet(model) = network.model() else { unreachable!() };
+    let (layout, options) = (network.layout(), Options::default());
+    let plan = Partition::new(&layout, &ClusterShape::even(1, 1)).plan(0, options.tuning.block_weight);
+    let pool = Pool::new(&layout, &plan, Grid::new(1), &options, Time::ZERO);
+    let mut worker = Worker::new(model, &pool, 0, None);
+    let ledger = loop {
+        if let Step::Outcome(Outcome::Ended(ledger)) = worker.step(&mut NoPeers, false).unwrap() {
+            break ledger;
+        }
+    };
+    assert_eq!(ledger.totals, study.run().totals);
+}

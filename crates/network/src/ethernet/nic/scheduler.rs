@@ -123,7 +123,12 @@ impl<L: LinkLayer> Sender<L> {
         let served =
             self.ports[..planes].iter().enumerate().filter(|&port| self.turn_at(port, shape).is_some());
         let time = served.map(|(_, port)| port.free_at).fold(Time::MAX, Time::min);
-        self.wake_at = self.wake_at.min(time.max(self.earliest_start(shape)).max(cx.now()));
+        let time = time.max(self.earliest_start(shape)).max(cx.now());
+        if time < self.wake_at && self.wake_at < Time::MAX {
+            // A time at which it has said that it has work is never withdrawn.
+            self.timers.last_until(self.wake_at);
+        }
+        self.wake_at = self.wake_at.min(time);
     }
 
     #[inline(always)]

@@ -37,6 +37,9 @@ pub enum Timer {
 pub struct Timers {
     /// Nothing is due before this.
     alarm: Time,
+    /// The last time at which its NIC has ever said that it has work. Whether it was asked to be woken then depends on how its calls
+    /// were split, and the last wake-up ends the run. So its alarm does go off then.
+    latest: Time,
     /// Once it has had any.
     lists: Option<Box<Lists>>,
 }
@@ -67,7 +70,7 @@ impl Note {
 
 impl Default for Timers {
     fn default() -> Self {
-        Self { alarm: Time::MAX, lists: None }
+        Self { alarm: Time::MAX, latest: Time::ZERO, lists: None }
     }
 }
 
@@ -88,12 +91,23 @@ impl Timers {
     /// A connection may have only one timeout, and one timer for its acknowledgement.
     #[inline]
     pub fn set(&mut self, due: Time, timer: Timer) {
-        self.alarm = self.alarm.min(due);
+        if due < self.alarm {
+            (self.alarm, self.latest) = (due, self.latest.max(due));
+        }
         let lists = self.lists.get_or_insert_default();
         match timer {
             Timer::AckDue(handle) if due >= lists.scanned_until => lists.note(0, handle, due),
             Timer::Timeout(handle) if due >= lists.scanned_until => lists.note(1, handle, due),
             _ => lists.others.push(Reverse((due, timer))),
+        }
+    }
+
+    /// Has its alarm go off at a `time` or later, though nothing may be due then.
+    #[inline]
+    pub fn last_until(&mut self, time: Time) {
+        self.latest = self.latest.max(time);
+        if self.alarm == Time::MAX {
+            self.alarm = time;
         }
     }
 
@@ -111,6 +125,11 @@ impl Timers {
         self.alarm = lists.first().map_or(Time::MAX, |(due, _)| due).min(lists.next_scan);
         if self.alarm == Time::MAX {
             self.lists = None;
+        }
+        if self.alarm < Time::MAX {
+            self.latest = self.latest.max(self.alarm);
+        } else if self.latest > now {
+            self.alarm = self.latest;
         }
         first.map(|(_, timer)| timer)
     }
@@ -190,6 +209,16 @@ mod tests {
     use warpsim_model::Random;
 
     use super::*;
+
+    #[test]
+    fn an_alarm_that_was_once_the_first_goes_off_though_its_timer_is_dropped() {
+        let (mut timers, handle, [early, late]) =
+            (Timers::default(), Handle::default(), [1000, 2000].map(Time::from_ns));
+        timers.set(late, Timer::Timeout(handle));
+        timers.set(early, Timer::AckDue(handle));
+        assert_eq!(timers.take(early, |timer| timer == Timer::AckDue(handle)), Some(Timer::AckDue(handle)));
+        assert_eq!((timers.alarm(), timers.take(late, |_| true), timers.alarm()), (late, None, Time::MAX));
+    }
 
     #[test]
     fn timers_go_off_in_their_order_and_on_time_however_far_ahead_they_are_set() {
