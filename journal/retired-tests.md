@@ -40,4 +40,4 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | Links in the recovery's simulation | **Stricter.** Once an epoch has linked up, a peer that is paused or has left it no longer breaks a link, since real links don't report that any more. |
 | `the_sweeps_of_a_busy_switch_end_with_its_traffic` | Retired with the sweeps. The test of packets that wait now demands that they cost no event at all, where it allowed 900. |
 | The engine's tests of visitors and batches | They test [`Advance`](advance.md) with the same seeds and the same planted flaws. The simulation's model also has work of its own, and twin wake-ups. |
-| Two tests in `stores.rs` of a copied or renamed run | They wanted every earlier checkpoint left, and failed whenever the first start was slow enough to take two. The guide lets a start prune what its own first checkpoint has superseded. They now want the last one left, and all of them for another run. With one checkpoint that is the same demand. |
+| Two tests in `stores.rs` of a copied or renamed run | They wanted every earlier checkpoint left, and failed whenever the first start was slow enough to take two. The guide lets a start prune what the checkpoint that it resumed from had superseded. They now want the last one left, and all of them for another run. With one checkpoint that is the same demand. Checked independently. |

@@ -43,6 +43,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
         }
         context.tell(Input::DiskSilent(Duration::ZERO));
         context.hangs.probe_answers.notify_waiters();
+        context.disk.note_answer();
     }
 }
 

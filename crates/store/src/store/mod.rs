@@ -54,6 +54,8 @@ pub struct Store {
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
     packs: Arc<Mutex<Packs>>,
+    /// How often its disk has answered a probe.
+    answers: tokio::sync::watch::Sender<u64>,
 }
 
 /// The packs that were last listed, each with its pieces in order.
@@ -89,6 +91,7 @@ impl Store {
             passed_over: Arc::default(),
             records: Arc::default(),
             packs: Arc::default(),
+            answers: Default::default(),
         }
     }
 

@@ -10,9 +10,11 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rustix::fs::{Advice, fadvise};
@@ -29,6 +31,8 @@ const BYTES_IN_A_PACK: usize = 8 << 20;
 const SMALL: u64 = 256 << 10;
 /// A listing of packs is trusted for this long. Another process's merge leaves the pieces' own files for longer.
 const FRESH: Duration = Duration::from_secs(1);
+/// A listing does without a pack whose header it can't read while the disk answers so many probes. A host allows a listing more.
+const ANSWERS_FOR_A_HEADER: u64 = 15;
 
 /// What one [merge](Store::merge_pieces) leaves for the next.
 #[derive(Default)]
@@ -104,6 +108,25 @@ impl Store {
         })
     }
 
+    /// Says that the disk has answered a probe. So a file that has not answered meanwhile is itself to blame.
+    pub fn note_answer(&self) {
+        self.answers.send_modify(|count| *count += 1);
+    }
+
+    /// One that can't be read, or that hangs on a disk that answers all else, has none.
+    async fn pieces_of_pack(&self, path: &Path) -> Result<Vec<PieceId>, Error> {
+        let mut answers = self.answers.subscribe();
+        let deadline = *answers.borrow() + ANSWERS_FOR_A_HEADER;
+        let read = pin!(self.use_pack(path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())));
+        let overdue = pin!(async { answers.wait_for(|&count| count >= deadline).await.is_ok() });
+        match select(read, overdue).await {
+            Either::Left((Err(Error::Unreadable(..) | Error::Missing(_)), _)) | Either::Right(_) => {
+                Ok(Vec::new())
+            }
+            Either::Left((read, _)) => read,
+        }
+    }
+
     /// All pieces, in files of their own or in packs.
     pub(super) async fn list_pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
         let known = BTreeSet::from_iter(lock(&self.packs).contents.keys().cloned());
@@ -111,10 +134,7 @@ impl Store {
         let may_be_pack = |path: &&Path| self.folder_with_packs().is_some() && name::is_pack(path);
         let found = BTreeSet::from_iter(paths.iter().filter(may_be_pack).cloned());
         for path in found.difference(&known) {
-            let pieces = match self.use_pack(path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())).await {
-                Err(Error::Unreadable(..) | Error::Missing(_)) => Vec::new(),
-                read => read?,
-            };
+            let pieces = self.pieces_of_pack(path).await?;
             lock(&self.packs).contents.insert(path.clone(), pieces);
         }
         let mut packs = lock(&self.packs);

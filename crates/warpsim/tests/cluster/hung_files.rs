@@ -5,7 +5,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::files::{json_in, records_in};
+use crate::files::{json_in, pieces_in, records_in};
 use crate::launcher::launch;
 use crate::membership::guest_of_launcher;
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
@@ -64,6 +64,29 @@ fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
         start(site, &[1], "read", "/checkpoints/");
     });
     site.wait_until("it says so", |site| site.stderr().contains("waiting for host 1 to read").then_some(()));
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn a_disk_is_listed_without_a_pack_that_hangs() {
+    let mut site = recording_site(3);
+    site.checkpoint_every = "20ms";
+    site.start_all();
+    site.wait_until("there are many", |site| (pieces_in(&site.disk(0)).len() >= 150).then_some(()));
+    site.survive(3, |site| {
+        site.destroy(1);
+        site.start(1);
+    });
+    let is_pack = |file: &String| file.contains("/pack-") && !file.contains('#');
+    let pack = site.wait_until("it has a pack", |site| {
+        pieces_in(&site.disk(1)).iter().map(|file| file.display().to_string()).find(is_pack)
+    });
+    site.survive(3, |site| {
+        site.cut_power();
+        hang(site, ALWAYS);
+        start(site, &[1], "read", &pack);
+    });
     assert!(!site.has_recomputed());
     site.finish();
 }
