@@ -3,6 +3,8 @@
 **The problem.** The main job took about 7 s on 32 cores, which is [three times the limit](where-time-goes.md). The requirement was 1.12 times as fast, and the aim 1.6.
 Endpoints were the largest gap to the bare program: 45 core-seconds for its 12. Hops took 41 for 28.
 
+**The result,** with others' work merged too, on 32 cores with AVX2: 6.87 to 6.08 s (medians of three), or 1.13 times as fast, and 1.17 on a new seed. In single runs the HyperX fell from 17.18 to 12.94 s, but took 25% more memory, and the PHOLDs and `corvane-1k` were slower. Neither is explained.
+
 ## Method
 
 *By turns:* one worker ran the whole main job from 8 to 19 µs, and each turn of a block took one of several variants at random. Preempted turns were left out. Such ratios repeated within about half a per cent,
@@ -56,16 +58,16 @@ And we tuned on a machine with AVX-512, when the one for benchmarks had none: th
 
 ## What stands in the way
 
-These are per cent of all processor time on 32 cores. The first column is from the machine with AVX-512, without its idle time. The second is from the one with AVX2, before the huge pages, and while its chart still ran one packet at a time.
+These are per cent of all processor time on 32 cores with AVX2, which fell from 197 core-seconds to 179.
 
 | | before | after |
 | --- | --- | --- |
-| hops; routing | 15.7; 5.1 | 14.8; 8.4 |
-| the endpoints' loop | 10.3 | 10.4, with lining up the leaders |
-| sending data; receiving it; acknowledgements | 3.0; 2.9; 3.0 | 3.5; 3.4; 0.8 |
-| counting credits | 5.0 | 5.8 |
-| sorting by digits | 3.6 | 3.2 |
-| the digest | 2.6 | 2.5 |
+| hops; routing | 15.7; 5.0 | 15.2; 6.4 |
+| the endpoints' loop | 10.4 | 9.9 |
+| sending data; receiving it; acknowledgements | 3.4; 3.4; 2.4 | 3.6; 3.8; 0.9 |
+| counting credits | 5.6 | 6.2 |
+| sorting by digits | 3.7 | 3.2 |
+| the digest | 2.3 | 2.6 |
 
 No loop has over a sixth. Within the routers' loops, time follows instructions closely: each instruction of a hop is 0.07% of the run. The endpoints' time is in misses. A turn touches about 5,000 of their lines on 200 small pages of the machine under the virtual one,
 where the bare program has three lines for an endpoint and we have nine. So the next steps are these, of which none is built:
