@@ -22,13 +22,17 @@ use crate::report::Deliveries;
 /// A stretch has no more frames.
 const FRAMES: usize = u32::BITS as usize;
 
+/// It does not pay to begin one that has time for fewer packets after its first.
+const LEAST_PACKETS: u64 = 2;
+
 /// What the first pass has found.
 struct Survey {
     /// How many frames are steady, and the time of the next or else the end.
     frames: usize,
     through: Time,
-    /// A bit for each of those that is or draws an acknowledgement.
+    /// A bit for each of those that is or draws an acknowledgement, and for each that is data.
     stops: u32,
+    data: u32,
     /// The data packets among them, and their least latency.
     packets: Deliveries,
     least: Time,
@@ -50,17 +54,21 @@ impl Endpoint {
         let ([port], true) = (&mut sender.ports[..], design.has_steady_stretches && flows <= 1) else {
             return;
         };
+        let (start, usual) =
+            (sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX)), port.usual(network));
+        if through.saturating_sub(start).0 < LEAST_PACKETS * usual.full.length.0 {
+            return;
+        }
         let is_receiving = !receiver.connections.is_empty();
         let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation()?, it)));
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
         let outgoing = outgoing.filter(|connection| connection.is_steady(through, network));
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
         let is_steady = incoming.is_some() == is_receiving && (outgoing.is_some() || is_idle && is_receiving);
-        let start = sender.wake_at.min(frames.peek_time().unwrap_or(Time::MAX));
-        if !is_steady || start > through || port.paused != 0 || port.fragile {
+        if !is_steady || port.paused != 0 || port.fragile {
             return;
         }
-        let (period, usual) = (counter.period_of(start, network, cx), port.usual(network));
+        let period = counter.period_of(start, network, cx);
         let through = through.min(sender.timers.alarm().min(period.end).saturating_sub(Time(1)));
         let busy_until =
             port.free_at.max(through).saturating_add(usual.full.length + usual.ack.length * FRAMES as u64);
@@ -84,8 +92,14 @@ impl Endpoint {
         }
         if let Some((_, connection)) = incoming.filter(|_| found.packets.packets > 0) {
             let read = |nth| frames.get(nth).map(|(time, _, header)| (time, Frame::read(0, header)));
+            let held =
+                found.data & u32::MAX.unbounded_shl(u32::BITS - (found.data & found.stops).leading_zeros());
+            let ends = held
+                .checked_ilog2()
+                .and_then(|last| read(held.trailing_zeros() as usize).zip(read(last as usize)));
+            let held = ends.map(|((first, _), latest)| (held.count_ones(), first, latest));
+            connection.receive_expected(found.packets.packets, held, design);
             let packets = (0..taken).filter_map(read).filter(|(_, frame)| frame.kind() == Kind::Data);
-            connection.receive_expected(found.packets.packets, packets.clone().rev(), design);
             host.bytes_received += u64::from(found.packets.packets) * u64::from(network.transport.mtu);
             let is_measured = connection.is_measured && network.recording.window.from() <= start;
             let latencies = packets.map(|(time, frame)| time - frame.sent());
@@ -103,7 +117,8 @@ fn survey(
     expected: &Expectation,
     (nic, network): (&NicContext, &Network),
 ) -> Survey {
-    let mut found = Survey { frames: 0, through, stops: 0, packets: Deliveries::default(), least: Time::MAX };
+    let mut found =
+        Survey { frames: 0, through, stops: 0, data: 0, packets: Deliveries::default(), least: Time::MAX };
     let mut unacknowledged = expected.unacknowledged;
     for (time, _, header) in frames.iter() {
         let frame = Frame::read(0, header);
@@ -116,6 +131,7 @@ fn survey(
             && latency < LONGEST_LATENCY
         {
             found.packets.add(time, latency, frame.hops());
+            found.data |= 1 << found.frames;
             (found.least, unacknowledged) =
                 (found.least.min(latency), unacknowledged + nic.design.full_bytes);
             if unacknowledged >= nic.design.ack_every {
