@@ -84,5 +84,5 @@ Two larger cases: `step-256` is within 0.01%, and two layers of DeepSeek on 288 
 - **A NIC with credits sends in order, but not strictly.** The prototype had each message wait for all earlier ones. In lists of messages that was often 16 to 28% too long, since a message whose window
   is full steps aside. Keeping order only to each destination was too short about half as often, by up to 31%. That stayed for timed lists.
   We first made it the rule for all, which made a binomial scatter 68% too long: a tree counts on its furthest child being served first. Other lone messages keep the NIC's order.
-- **Checked independently, with keys that the studies never vary,** three more cases were far out with no warning. A ring with a window of 64 KiB was 69% short, since its step took the mean hop's time, and the longest hop's connection is serial. That is mended.
+- **Checked independently, with keys that the studies never vary,** three more cases were far out with no warning. A ring with a window of 64 KiB was 69% short, since its step took the mean hop's time, and the longest hop's connection is serial. Going by that hop left 21%. Counting the window in whole packets, and the last window of each block too, leaves 4%. At 100 Gbit/s with three packets in the window, 12% is left.
   Even spraying over a link at a twentieth of its rate was 13 times too long, since a trimmed packet is sent again on another path. That is refused. `rccc` with a `grant_rate` of 0.3 was three times too short, so a control's own keys now get a warning.

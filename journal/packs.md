@@ -28,3 +28,8 @@ The pieces' own files go one pass later, 10 s after their pack was synced. A lis
 The quick way is never relied on. Whatever it does not bring is fetched piece by piece as before, with all the handling of hung and damaged files. The leader collects the tables' rows in the same way.
 
 **What is left.** Bytes must still be copied before the next commit: a disk with 10 GB of rows takes as long as the network does. A `--store` has no packs, since it needs no repair.
+
+## A pack that hangs
+
+A listing reads each new pack's header, and that read had no deadline. Checked independently, one pack that hung on a disk that answered all else stopped every commit after a restart, where a hung piece cost 21 s.
+A listing now does without such a pack once the disk has answered 15 probes, and its pieces are copied again. A plain time limit would have taken every pack for empty whenever the whole disk paused.

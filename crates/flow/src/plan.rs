@@ -121,8 +121,8 @@ struct Sums {
     /// The longest latency, and the longest of those that cross the fabric.
     latency: f64,
     fabric_latency: f64,
-    /// The longest time that one takes to leave, which may be its window's doing.
-    transfer: f64,
+    /// The longest that one takes up its connection's window.
+    held: f64,
     /// That of the first to cross the fabric, or else of the first.
     line: Option<Line>,
 }
@@ -214,7 +214,7 @@ impl Walk<'_, '_> {
         let own = self.latest(|seat| seat.sent_at.max(seat.work)) + self.hop;
         let shared = self
             .latest(|seat| seat.work * self.rings as f64)
-            .max(self.hosts.iter().copied().fold(busy.max(self.sums.transfer), f64::max));
+            .max(self.hosts.iter().copied().fold(busy.max(self.sums.held), f64::max));
         (steps * (mean + self.hop) - self.hop).max(first_step + (steps - 1.0) * own.max(shared))
     }
 
@@ -225,7 +225,10 @@ impl Walk<'_, '_> {
         for &(peer, size) in action.messages {
             let (first, [from, to]) = (self.loads.len(), [place, peer as usize].map(|it| self.endpoints[it]));
             let (ready, leg) = if from == to {
-                (start, Leg { transfer: 0.0, latency: self.view.host.between_ranks(size).0 as f64 })
+                (
+                    start,
+                    Leg { transfer: 0.0, latency: self.view.host.between_ranks(size).0 as f64, held: 0.0 },
+                )
             } else {
                 let (work, handshake) = self.view.host.sending(size);
                 self.hosts[place] = self.hosts[place].max(start) + work.0 as f64;
@@ -235,7 +238,7 @@ impl Walk<'_, '_> {
             self.sums.messages += 1.0;
             self.sums.bytes += size.0 as f64;
             self.sums.latency = self.sums.latency.max(leg.latency);
-            self.sums.transfer = self.sums.transfer.max(leg.transfer);
+            self.sums.held = self.sums.held.max(leg.held);
             let (to, left_at) = (peer as usize * self.rings + action.ring as usize, ready + leg.transfer);
             if self.is_one_step {
                 self.seats[to].heard_at = self.seats[to].heard_at.max(left_at + leg.latency);
@@ -270,6 +273,7 @@ impl Walk<'_, '_> {
         first.map_or(last, |first| Leg {
             transfer: first.transfer.max(last.transfer),
             latency: first.latency + last.latency + first.transfer.min(last.transfer),
+            held: last.held,
         })
     }
 

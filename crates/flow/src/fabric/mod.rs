@@ -50,6 +50,8 @@ pub struct Leg {
     /// How long its bytes take to leave if it is alone, and the last of them to arrive.
     pub transfer: f64,
     pub latency: f64,
+    /// How long it takes up its connection's window, if messages follow each other.
+    pub held: f64,
 }
 
 impl<'a> Fabric<'a> {
@@ -73,7 +75,7 @@ impl<'a> Fabric<'a> {
         let switch = self.view.servers.scale_up.expect("only such a switch takes messages past the NIC");
         let ports = [(from, Side::Sending), (to, Side::Receiving)];
         loads.extend(ports.map(|(end, side)| (self.resources.port(self.view.position(end), side), 1.0)));
-        Leg { transfer: size.0 as f64 / rate(switch.bandwidth), latency: switch.latency.0 as f64 }
+        Leg { transfer: size.0 as f64 / rate(switch.bandwidth), latency: switch.latency.0 as f64, held: 0.0 }
     }
 
     /// Adds those of a message from one NIC to another. A resource may come more than once.
@@ -94,8 +96,9 @@ impl<'a> Fabric<'a> {
         let pace = loads[first..].iter().fold(0.0, slowest);
         // Each full window before the last takes a round trip.
         let round_trip = least + most + pace * f64::from(view.mtu);
-        let windows = view.window(parcel.ends[0]).map_or(0.0, |window| size / window.0 as f64 - 1.0);
-        Leg { transfer: (size * pace).max(windows * round_trip), latency }
+        let windows = view.window(parcel.ends[0]).map_or(0.0, |window| size / window.0 as f64);
+        let held = windows * round_trip;
+        Leg { transfer: (size * pace).max(held - round_trip), latency, held }
     }
 
     fn add_way(&mut self, parcel: Parcel, load: f64, now: Time, loads: &mut Vec<Load>) {

@@ -91,7 +91,13 @@ impl<'a> View<'a> {
     /// The most that a source may have on its way to one destination, if there is a limit.
     pub fn window(&self, source: EndpointId) -> Option<Bytes> {
         match &self.network.nic {
-            Some(nic) => (nic.protocol == Protocol::Uet).then_some(nic.window),
+            // A NIC's window holds whole packets, with their headers.
+            Some(nic) => (nic.protocol == Protocol::Uet).then(|| {
+                let transport = &self.network.transport;
+                Bytes(
+                    (nic.window.0 / u64::from(transport.largest_packet())).max(1) * u64::from(transport.mtu),
+                )
+            }),
             None => self.network.transport.reliable.then(|| Bytes(self.network.window_of(source))),
         }
     }
