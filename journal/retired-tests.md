@@ -34,10 +34,12 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | The last assertion of `cloned_disks.rs` | Retired. That the original later prunes what it shares with its clone needed the disk's serial number. |
 | Nine tests of adding to an earlier release's sweep | Three tests hold that such a sweep is shown, and never written. [More](run-folder.md). |
 | Expected failures of limits that no design can lift | Removed. Each limit stands once in the guides. |
-| `skewed_fronts_commit_exactly…`, `hosts_that_have_whole_pods_exchange_once…`, `an_event_that_breaks_the_layers…`, the unit tests of `fronts.rs`, and eight weakened rules | Retired with [skewed fronts](skewed-fronts.md). `hosts_may_differ_in_their_optimism` keeps its seeds, and no longer counts those that had fronts. Two more are only renamed. |
+| `skewed_fronts_commit_exactly…`, `hosts_that_have_whole_pods_exchange_once…`, `an_event_that_breaks_the_layers…`, the unit tests of `fronts.rs`, and eight weakened rules | Retired with [skewed fronts](skewed-fronts.md). The third was the only test that asserted "run again with care" on several hosts. `hosts_may_differ_in_their_optimism` keeps its seeds, and no longer counts those that had fronts. Two more are only renamed. |
 | The gateway's three tests, the ring's, and `frames_arrive_whole_and_in_order` | Their mechanisms are gone. `runtime/src/sockets` tests the same of the workers' sockets: long frames both ways, two workers on one channel, and a worker that waits counts as asleep. |
 | `the_interval_between_checkpoints_follows_their_cost_up_to_a_minute` | Its counts are those of a calm cluster's longer intervals. The old count, 14 to 16 in 20 s, is now demanded after a failure. |
 | Links in the recovery's simulation | **Stricter.** Once an epoch has linked up, a peer that is paused or has left it no longer breaks a link, since real links don't report that any more. |
 | `the_sweeps_of_a_busy_switch_end_with_its_traffic` | Retired with the sweeps. The test of packets that wait is **weaker.** It allowed 900 wake-ups. They are no longer recorded, so its demand for none bounds nothing but that. Its demand on the time stands. Checked independently. |
 | The engine's tests of visitors and batches | They test [`Advance`](advance.md) with the same seeds and the same planted flaws. The simulation's model also has work of its own, and twin wake-ups. |
 | Two tests in `stores.rs` of a copied or renamed run | They wanted every earlier checkpoint left, and failed whenever the first start was slow enough to take two. The guide lets a start prune what the checkpoint that it resumed from had superseded. They now want the last one left, and all of them for another run. With one checkpoint that is the same demand. Checked independently. |
+| `a_peer_that_is_connected_but_silent_is_unreachable` | **Weaker.** It covers only the opening of a link. A peer that falls silent later is found by its leader, which the suites of faults test. |
+| `keep-alives.toml` and `tiny_runs.rs` | They set `hello.send_all`, to keep their workloads. |

@@ -11,6 +11,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use futures_util::future::{Either, select};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rustix::fs::{Advice, fadvise};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use warpsim_catalog::PieceId;
 
 use super::{Store, lock};
@@ -33,6 +36,8 @@ const SMALL: u64 = 256 << 10;
 const FRESH: Duration = Duration::from_secs(1);
 /// A listing does without a pack whose header it can't read while the disk answers so many probes. A host allows a listing more.
 const ANSWERS_FOR_A_HEADER: u64 = 15;
+/// Where nobody probes the disk, it waits this long.
+const TIME_FOR_A_HEADER: Duration = Duration::from_secs(30);
 
 /// What one [merge](Store::merge_pieces) leaves for the next.
 #[derive(Default)]
@@ -96,9 +101,15 @@ impl Store {
     ) -> Result<T, Error> {
         let attempt = || {
             let (file, task) = (self.folder.clone().unwrap_or_default().join(path.as_ref()), task.clone());
-            let done = tokio::task::spawn_blocking(move || task(Pack::open(&file)?));
+            let (work, (sender, receiver)) = (move || task(Pack::open(&file)?), oneshot::channel());
+            // A runtime would wait for a thread of its own as it ends, and this one may hang.
+            let apart = work.clone();
+            let thread = thread::Builder::new().spawn(move || _ = sender.send(apart()));
             async move {
-                let done = done.await.unwrap_or_else(|error| Err(io::Error::other(error)));
+                let done = match thread {
+                    Ok(_) => receiver.await.unwrap_or_else(|error| Err(io::Error::other(error))),
+                    Err(_) => work(),
+                };
                 done.map_err(|error| explain(format!("{}/{path}", self.place), error.into()))
             }
         };
@@ -118,7 +129,10 @@ impl Store {
         let mut answers = self.answers.subscribe();
         let deadline = *answers.borrow() + ANSWERS_FOR_A_HEADER;
         let read = pin!(self.use_pack(path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())));
-        let overdue = pin!(async { answers.wait_for(|&count| count >= deadline).await.is_ok() });
+        let overdue = pin!(async {
+            let is_probed = timeout(TIME_FOR_A_HEADER, answers.wait_for(|&count| count > 0)).await.is_ok();
+            is_probed && answers.wait_for(|&count| count >= deadline).await.is_ok()
+        });
         match select(read, overdue).await {
             Either::Left((Err(Error::Unreadable(..) | Error::Missing(_)), _)) | Either::Right(_) => {
                 Ok(Vec::new())
