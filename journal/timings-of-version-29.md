@@ -1,6 +1,6 @@
 # The timings of version 29, and of the builds before it
 
-[The manual's table](../docs/performance.md#against-010) is of `080f8c6d`, in turn with 0.1.0 (`75b50a6a`). The main job took 6.0, 5.5 and 5.5 s against 11.3, 8.2 and 8.6, which is 1.55 times as fast. The aim was 2, and is **missed**.
+[The table at the end](#version-29-against-010) is of `080f8c6d`, in turn with 0.1.0 (`75b50a6a`). The main job took 6.0, 5.5 and 5.5 s against 11.3, 8.2 and 8.6, which is 1.55 times as fast. The aim was 2, and is **missed**.
 
 The SHA-256 of its `result.json` began with `0a3de499657c` in all six runs, on one host and on four, as does that of the sequential result of version 29. The three benchmarks that have a kept result gave it too.
 0.1.0 exited at once with status 1 under `--hosts 4`, and its message was not kept. `aurora-day`, `step-16k`, the other uneven scenarios and clusters were not timed.
@@ -142,3 +142,46 @@ So these ratios are rough. Each build gave one digest for each scenario, and the
 | `step-131k --until 200ms` | 12.63, 12.36, 10.51 | 19.36, 17.58, 24.02 | 1.57 |
 | `rings131k --until 2ms` | 6.06, 5.85, 7.13 | 19.79, 15.70, 15.06 | 2.59 |
 | `step-256` | 34.92, 30.62, 31.54 | 193.59, 97.57, 94.13 | 3.09 |
+
+## Version 29 against 0.1.0
+
+Commit `080f8c6d` and 0.1.0 ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. Each turn began with an untimed warm-up.
+Times run from launch to exit, with a fresh `--out` and default flags, so with checkpoints. Ratios are of medians, and *the aim* is the ratio that we set ourselves.
+
+| | every run, s | 0.1.0's, s | times as fast | the aim |
+| --- | --- | --- | --- | --- |
+| the main job | 6.0, 5.5, 5.5 | 11.3, 8.2, 8.6 | 1.55 | 2: **missed** |
+| … with `--set seed=7451` | 6.2, 5.7, 5.5 | 12.6, 8.5, 7.9 | 1.50 | 2: **missed** |
+| … with `--hosts 4` | 11.4, 10.9, 9.6 | did not start | | 1.25 times one host's time: **missed**, at 1.98 |
+| `large/llama-24k`, to 738 µs † | 5.0, 5.2, 4.6 | 9.9, 8.3, 8.4 | 1.69 | 1.6: met |
+| `large/fugaku-faults`, to 261 µs † | 20.7, 17.8, 12.0 | 29.7, 20.9, 24.2 | 1.36 | 1.6: **missed** |
+| `bench/torus-short-links` | 13.4, 12.1, 8.1 | 18.9, 14.2, 12.5 | 1.17 | 1.6: **missed** |
+| `bench/fat-tree-collectives` † | 13.7, 11.6, 8.4 | 14.1, 17.1, 15.5 | 1.34 | 1.6: **missed** |
+| `bench/hyperx-hot-spots` | 18.5, 18.0, 13.6 | 23.2, 24.8, 22.5 | 1.29 | 1.6: **missed** |
+| `bench/ai-131k` ‡ | 7.4, 7.0, 6.7 | 12.4, 12.0, 12.3 | 1.76 | 1.6: met |
+| `uneven/hot-groups` | 1.91, 2.00, 1.95 | 5.66, 3.17, 2.94 | 1.62 | 1.6: just met |
+| `steps/step-256`, a whole training step † ‡ | 36.2, 32.9, 21.6 | 117.7, 101.1, 83.1 | 3.08 | 4: **missed** |
+| **Small and speculative runs** | | | | |
+| `phold-local` | 1.14, 1.08, 1.09 | 3.91, 1.73, 1.29 | 1.58 | 1: met |
+| `phold-remote` | 1.51, 1.35, 1.20 | 2.66, 1.39, 1.28 | 1.03 | 1: level |
+| `optimism/on-chip-mesh` | 12.7, 10.0, 8.6 | 17.9, 10.0, 9.2 | 1.00 | 1: level |
+| `optimism/rpc-chains` | 0.39, 0.27, 0.25 | 0.56, 0.49, 0.53 | 1.94 | 1: met |
+| `optimism/shared-cluster` | 2.25, 1.84, 1.29 | 3.00, 1.97, 2.05 | 1.11 | 1: met |
+| **Other simulators' workloads, with `--workers 1`** | | | | |
+| `margay-256` ‡ | 1.10, 1.01, 0.94 | 3.06, 3.21, 2.81 | 3.02 | 2: met |
+| `margay-256-bare` | 1.08, 1.42, 1.04 | 1.48, 1.44, 1.40 | 1.33 | 2: **missed** |
+| `perm-uet` ‡ | 1.09, 1.77, 1.02 | 2.37, 2.43, 2.32 | 2.18 | 2: met |
+| `perm-roce` ‡ | 1.28, 1.24, 1.10 | 1.82, 1.76, 1.77 | 1.43 | 2: **missed** |
+
+† It has collectives that name no `algorithm`, and the default is [chosen differently](choosing-algorithms.md) than in 0.1.0. The two builds' counts of events are within 0.1%, but `step-256` now has 3.5% more.
+
+‡ An Ethernet fabric, whose model and defaults [have changed](../CHANGELOG.md). But for `step-256`, the same traffic now takes 8 to 32% fewer events.
+
+The last four scenarios are not in this repository.
+
+- **Only `llama-24k` is of a later commit.** The present code has been [timed in turn only on a noisy machine](#the-last-build-on-a-noisy-machine), where the main job was 1.41 times as fast, and 1.24 on a new seed.
+- **Most of the aims for large runs are missed,** and the main job's too. Four hosts on one machine take twice as long as one host: they pay for [frames and checkpoints](parcels.md).
+- **The ratios are rough.** The machine shared its processors with others, and grew quieter from turn to turn. That favours the present build, which ran second in each. In [an earlier set](#how-far-to-trust-them)
+  0.1.0 was quicker, and against those times `ai-131k` and `hot-groups` would miss their aims, and `phold-remote`, `on-chip-mesh` and `shared-cluster` would be slower.
+- **Memory.** The main job's workers took 1.55, 1.44 and 1.44 GiB, against 1.66, 1.69 and 1.69. That is `total_worker_rss_bytes` in `run.json`. `fat-tree-collectives` takes more than it did: a median of 3.3 GiB against 2.6.
+- **Results.** Each build gave one result for each scenario in all its runs. The main job's, on one host and on four, and those of the first three of `bench/`, are the sequential run's.
