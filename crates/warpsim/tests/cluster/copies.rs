@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::files::{checkpoint_files_in, pieces_in, records_in, whole};
+use crate::files::{checkpoint_files_in, pieces_in, pieces_listed_in, records_in, whole};
 use crate::floors::kill_launch;
 use crate::launcher::launch_on_own_disks;
 use crate::membership::list;
@@ -33,7 +33,8 @@ fn await_copies(site: &mut Site, files: &BTreeSet<String>, pieces: &BTreeSet<Str
             let records = Vec::from_iter(names(records_in));
             let usable =
                 names(checkpoint_files_in).filter(|file| records.iter().any(|it| file.starts_with(it)));
-            usable.chain(names(pieces_in)).for_each(|name| *copies.entry(name).or_default() += 1);
+            let listed = pieces_listed_in(&disk);
+            usable.chain(listed).for_each(|name| *copies.entry(name).or_default() += 1);
         }
         files.iter().chain(pieces).all(|name| copies.get(name) >= Some(&3)).then_some(())
     });

@@ -1,9 +1,11 @@
 //! What runs leave on their disks.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
+use warpsim_store::Store;
 
 /// Every file under a folder.
 pub fn files_in(folder: &Path) -> Vec<PathBuf> {
@@ -18,6 +20,16 @@ pub fn checkpoint_files_in(folder: &Path) -> Vec<PathBuf> {
 /// The files that hold rows of tables.
 pub fn pieces_in(folder: &Path) -> Vec<PathBuf> {
     part_of_stores(folder, "rows")
+}
+
+/// The names of the pieces that the stores under a folder have, in files of their own or in packs.
+pub fn pieces_listed_in(folder: &Path) -> BTreeSet<String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let files = pieces_in(folder);
+    let stores = BTreeSet::from_iter(files.iter().filter_map(|file| file.ancestors().nth(2)));
+    let list = |store| runtime.block_on(Store::existing(store).ok()?.pieces()).ok();
+    let pieces = stores.into_iter().filter_map(list).flatten();
+    pieces.map(|id| format!("{}-{}-{}", id.epoch.0, id.rank, id.index)).collect()
 }
 
 /// The records of commits.
