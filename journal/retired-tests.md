@@ -43,3 +43,4 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | Two tests in `stores.rs` of a copied or renamed run | They wanted every earlier checkpoint left, and failed whenever the first start was slow enough to take two. The guide lets a start prune what the checkpoint that it resumed from had superseded. They now want the last one left, and all of them for another run. With one checkpoint that is the same demand. Checked independently. |
 | `a_peer_that_is_connected_but_silent_is_unreachable` | **Weaker.** It covers only the opening of a link. A peer that falls silent later is found by its leader, which the suites of faults test. |
 | `keep-alives.toml` and `tiny_runs.rs` | They set `hello.send_all`, to keep their workloads. |
+| `a_kept_checkpoint_outlives_the_loss…` | It counted copies of pieces by the names of files, and failed when 32 or more were copied as a pack. It now asks each store for its list. Under load, 24 of 24 runs had such a pack, and passed. Checked independently. |

@@ -27,3 +27,4 @@ And a data sheet's "80 GB" of memory is 80 GiB. The job now needs 84.2 GB of 85.
 
 All four were made again with `--sequential`, side by side on a crowded machine, in 9 to 11 minutes each. No figure under `network` moved.
 The digests did where greetings are now left out: the main job has 3,760 events of maintenance in place of 34.8 million, and `hyperx-hot-spots` none in place of 177 million.
+A release build of `8798a5b5` gave the same bytes for all four on 32 workers.

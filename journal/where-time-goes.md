@@ -40,3 +40,26 @@ Nothing is sent over a network, and no worker waits for the disk: the host's pro
 - **The tail is 0.4 to 0.7 s, and is no imbalance.** The last worker never had twice the usual events. A step of its own took over twice as long as the round's median, such as 12.8 ms for 0.7, with the same events.
   That looks like a core that was taken away. Stealing can't help, since the step has begun.
 - **0.7 s lies outside the rounds of events:** launch, building, saving and publishing. That is a third of the limit.
+
+## After it
+
+Commit `8798a5b5` on the same machine, with nothing beside it and its folder in memory. With the timeline on, three runs took 6.32, **6.60** and 6.63 s, and this is the middle one.
+The machine was slower than at the first table, so **the two tables' seconds can't be compared.** Five minutes later, with no timeline, it took 6.14, 5.81 and 6.11 s in turn with 9.17, 7.28 and 7.54 for 0.2.3.
+On [another machine](../docs/performance.md#against-023) it took 5.3 s. So it takes **2.5 to 3.1 times the limit**, and the aim of twice is missed.
+
+| phase | rounds | half done, s | 90% | all | to the next round | a round, ms: median; slowest 1% | workers' time up to the 90% | why the last was last, by the tail's time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| launch | | | | | 0.09 | | | |
+| building LPs | 1 | 0.03 | 0.04 | 0.05 | 0.05 | | computing 68%, waiting for others 18%, waking 14% | begun late |
+| dense rounds | 423 | 5.13 | 5.30 | 5.63 | 5.74 | 13.7; 20.6 | computing 75%, mail 19%, waiting for others 6%, waking 1% | slow events 56%, slow mail 30%, a usual step begun late 14% |
+| thin rounds | 454 | 0.14 | 0.15 | 0.16 | 0.18 | 0.05; 3.8 | computing 84%, waiting for others 10%, mail 4%, waking 2% | begun late 56%, slow events 25%, slow mail 17% |
+| saving, and finishing LPs | 2 | 0.18 | 0.19 | 0.19 | 0.19 | 96; 162 | saving 91%, waiting for others 8% | slow saving |
+| publishing | | | | | 0.34 | | | |
+
+Building takes a quarter of its time and the thin rounds half. The slowest dense rounds are 1.5 times the median, where they were 3.3 times. Those were probably the ones in which arenas grew.
+
+## What stands in the way
+
+- **Dense rounds are 87% of the run, and workers are busy for 94% of those up to the 90%.** So only less work for each packet helps. No loop has over a sixth of the time: [the profile, and the next steps](vectors-and-bits.md#what-stands-in-the-way).
+- **Mail is a fifth of a dense round.**
+- **The tail is 0.33 s,** and saving and publishing take 0.53 s. With launch and building, that is half of the limit before any event is counted.
