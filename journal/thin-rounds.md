@@ -24,7 +24,7 @@ The likely cause is that the first trial of speculation touches all the memory f
 
 - **A lone host repeats a lost trial** after at most eight times the spell before it, and the first after 8 ms.
 - **A worker's summary says which blocks it has mailed,** in 64 bits. A block used to look at every sender's labels.
-- **Blocks that are nearly idle are merged** up to 16 times their usual weight, but to no more than half of a worker's share.
+- **Blocks that were nearly idle were merged** up to 16 times their usual weight. That was taken out again: it shortened no whole run, and each merge copies LPs. A run of 33,024 endpoints on two workers took 137 MiB with it and 119 without, which failed a test of the limit on memory.
 
 ## What it gave
 

@@ -26,8 +26,6 @@ const MISFIT: f64 = 0.05;
 const SHORT_ROUNDS: f64 = 1.1;
 /// The same in a cluster, where the network has a use for the cores that long rounds leave idle.
 const SHORT_ROUNDS_IN_A_CLUSTER: f64 = 2.0;
-/// A block that is nearly idle may be as heavy as so many busy ones. Its turn takes far longer than its events.
-const IDLE_BLOCKS: u64 = 16;
 /// A block is split into no more parts than this at once, since nothing tells where in it the load lies.
 const MOST_PARTS: f64 = 8.0;
 /// A plan that promises to save less than this share of the time may owe that to chance.
@@ -73,8 +71,6 @@ pub(super) struct Planner {
     workers: usize,
     /// Blocks are merged only up to this weight, unless that makes rounds longer.
     heaviest: u64,
-    /// Or up to this one, if they have so little to do that the cache makes no difference.
-    heaviest_idle: u64,
     block_weight: f64,
     round_time: f64,
     short_rounds: f64,
@@ -118,15 +114,12 @@ impl Planner {
             lookaheads,
             workers,
             heaviest: 0,
-            heaviest_idle: 0,
             block_weight: plan.block_weight.max(1) as f64,
             round_time,
             short_rounds: if plan.has_peers() { SHORT_ROUNDS_IN_A_CLUSTER } else { SHORT_ROUNDS },
         };
         let weight: u64 = plan.lps().into_iter().map(|lps| planner.weight(&planner.part(lps, 0, 0))).sum();
-        let share = weight / workers as u64;
-        planner.heaviest = plan.block_weight.min(share) * 5 / 4;
-        planner.heaviest_idle = (IDLE_BLOCKS * plan.block_weight).min(share / 2);
+        planner.heaviest = plan.block_weight.min(weight / workers as u64) * 5 / 4;
         planner
     }
 
@@ -148,11 +141,7 @@ impl Planner {
             let least = share.min(LEAST_PART * round).max(TURN * round);
             let grain = least.max(share / BLOCKS_A_WORKER);
             let mut plan = Vec::with_capacity(parts.len());
-            let is_cold = |peak: f64, weight: u64| {
-                !keeps_cold && peak < 1.2 * grain && weight <= self.heaviest
-                    || !rounds.skip && peak < least && weight <= self.heaviest_idle
-            };
-            for part in self.merge(parts, is_cold, lookahead) {
+            for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
                 let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
                 let count = if rounds.are_even && part.task.is_some() { 1 } else { count };
@@ -171,14 +160,16 @@ impl Planner {
     /// The plan for one worker.
     pub fn merge_all(&self, parts: &[Part]) -> Vec<Part> {
         let longest = self.lookaheads[self.lookaheads.len() - 1];
-        self.merge(parts, |_, weight| weight <= self.block_weight as u64 * 5 / 4, longest)
+        self.merge(parts, f64::INFINITY, self.block_weight as u64 * 5 / 4, longest)
     }
 
-    /// Joins the neighbours that are closer than `lookahead`, and those whose sum `is_cold`, by its peak cost and its weight.
-    fn merge(&self, parts: &[Part], is_cold: impl Fn(f64, u64) -> bool, lookahead: Time) -> Vec<Part> {
+    /// Joins the neighbours that are closer than `lookahead`, and those that together cost no more than about `grain` and
+    /// weigh no more than `heaviest`.
+    fn merge(&self, parts: &[Part], grain: f64, heaviest: u64, lookahead: Time) -> Vec<Part> {
         let mut merged = parts.to_vec();
         merged.dedup_by(|next, last| {
-            let is_cold = is_cold(last.peak + next.peak, self.weight(last) + self.weight(next));
+            let is_cold =
+                last.peak + next.peak < 1.2 * grain && self.weight(last) + self.weight(next) <= heaviest;
             let joins =
                 last.ends[1] == next.ends[0] && (is_cold || self.seams[next.ends[0]].lookahead < lookahead);
             if joins {

@@ -123,11 +123,3 @@ fn workers_are_on_duty_only_while_there_are_busy_blocks_for_them() {
     };
     assert_eq!([crew_after(4), crew_after(64), crew_after(7)], [(4, true), (WORKERS, false), (7, true)]);
 }
-
-#[test]
-fn blocks_that_are_nearly_idle_grow_beyond_the_cache_and_are_cut_again_for_a_burst() {
-    let mut host = Host::new(1024, LOCAL);
-    host.run(20_000, |lp| u64::from(lp % 1000 == 0) * 5);
-    assert!(host.balancer.parts.len() < 4 * WORKERS, "{} blocks", host.balancer.parts.len());
-    assert!(host.run(200, |lp| if lp < 128 * 32 { 1000 } else { 0 }) < 1.3);
-}
