@@ -4,7 +4,7 @@ use warpsim_model::LpId;
 
 /// An entry of the index is as long as the shortest range, so that it spans two at most. But there are no more entries than
 /// this, or than two for each range.
-const INDEX_ENTRIES: u32 = 4096;
+const INDEX_ENTRIES: u32 = 1 << 15;
 
 /// Finds which of many consecutive ranges holds an LP, nearly always with one look.
 pub(crate) struct RangeIndex {
@@ -30,8 +30,9 @@ impl RangeIndex {
         let shift = (lps / INDEX_ENTRIES.max(2 * ranges.len() as u32)).max(1).next_power_of_two().ilog2();
         let shortest = ranges.array_windows().map(|[(start, _), (end, _)]| end - start).min().unwrap_or(lps);
         let shift = shift.max(shortest.max(1).ilog2());
+        let mut place = 0;
         let stretch = |first_lp| {
-            let place = ranges.partition_point(|&(end, _)| end <= first_lp);
+            place += ranges[place..].iter().take_while(|&&(end, _)| end <= first_lp).count();
             let both = [place, (place + 1).min(ranges.len() - 1)].map(|place| ranges[place]);
             Stretch { ends: both.map(|(end, _)| end), values: both.map(|(_, value)| value) }
         };

@@ -17,7 +17,7 @@ use crate::{
 pub struct Context<'a, M: Model> {
     me: LpId,
     pub(crate) key: Key,
-    counters: &'a mut Counters,
+    pub(crate) counters: &'a mut Counters,
     pub(crate) model: &'a M,
     pub(crate) effects: &'a mut Effects<M>,
     output: &'a mut Output<M::Statistics>,

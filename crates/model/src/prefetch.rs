@@ -42,6 +42,18 @@ pub fn prefetch_head<T>(value: &T) {
         .for_each(|offset| fetch_line(start.wrapping_add(offset)));
 }
 
+/// Starts to take the cache line at an address from any other core that has it, since it is about to be written.
+#[inline(always)]
+pub fn prefetch_to_write<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code)]
+    // SAFETY: it reads and writes nothing, whatever the address. The few x86-64 processors that lack it ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    _ = address;
+}
+
 /// Brings a list into the cache by reading it. The processor drops prefetches that come in a burst, and reads
 /// it can't. It still has many under way at once.
 #[inline(always)]

@@ -5,7 +5,8 @@ use warpsim_model::{Event, Model, Time};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
-use crate::round::mailbox::{AntiMessage, Bundle, Mailbox, Mailed};
+use crate::round::mail::Letters;
+use crate::round::mailbox::{AntiMessage, Mailbox, Mailed, NarrowPages};
 use crate::round::plan::{RoundOutput, RoundPlan};
 
 /// Sends are put in the mail once there are so many, so that few are held twice.
@@ -16,18 +17,18 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
-        mail: impl Iterator<Item = Bundle<'m, M::Event>> + Clone,
+        mail: impl Iterator<Item = Letters<'m, M::Event>> + Clone,
     ) -> Result<(), Malformed> {
-        mail.clone().for_each(Bundle::touch);
-        for bundle @ Bundle { arrivals, refunds, .. } in mail {
-            for (events, anti_message) in bundle.runs() {
+        mail.clone().for_each(Letters::touch);
+        for letters in mail {
+            for (events, anti_message) in letters.bundles().flat_map(|bundle| bundle.runs()) {
                 self.block.calendar.extend(events);
                 self.worker.work += events.len() / 4;
                 anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
             }
-            self.block.calendar.extend_narrow(self.plan.mail_base, arrivals);
-            self.block.calendar.extend_narrow(self.plan.mail_base, refunds);
-            self.worker.work += arrivals.len() / 4;
+            self.worker.work +=
+                self.block.calendar.extend_narrow(self.plan.mail_base, letters.arrivals()) / 4;
+            self.block.calendar.extend_narrow(self.plan.mail_base, letters.refunds());
         }
         Ok(())
     }
@@ -54,8 +55,9 @@ impl<M: Model> Turn<'_, M> {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
         let (base, buckets) = (self.block.calendar.base(), &mut effects.quantum.buckets);
         let (staying, firsts) = (&mut quantum_room.staying, Firsts { sent: Time::MAX, exported: Time::MAX });
-        let (mail, own) = (self.output.mail.boxes(&self.plan.routes), self.block.ids.clone().into());
-        let mut post = Post { plan: self.plan, mail, own, firsts, last_real };
+        let ((mail, pages), own) =
+            (self.output.mail.boxes_and_pages(&self.plan.routes), self.block.ids.clone().into());
+        let mut post = Post { plan: self.plan, mail, pages, own, firsts, last_real };
         buckets.events.take_unfiled(|page| post.envelopes(page, &mut staying.events));
         buckets.arrivals.take_unfiled(|page| post.narrow(page, base, &mut staying.arrivals));
         buckets.refunds.take_unfiled(|page| post.narrow(page, base, &mut staying.refunds));
@@ -167,6 +169,7 @@ fn note_mail<M: Model>(output: &mut RoundOutput<M>, key: Key, is_exported: bool)
 struct Post<'a, E> {
     plan: &'a RoundPlan,
     mail: &'a mut [Mailbox<E>],
+    pages: &'a mut NarrowPages,
     own: LpSpan,
     firsts: Firsts,
     last_real: &'a mut Key,
@@ -209,16 +212,21 @@ impl<E: Event> Post<'_, E> {
     #[inline(never)]
     fn narrow<T: Mailed>(&mut self, sends: &[T], base: Time, staying: &mut Vec<T>) {
         let (mail, own, plan, mut firsts) = (&mut *self.mail, self.own, self.plan, self.firsts);
-        let (mailbox_of, links) = (plan.routes.mailboxes(), plan.routes.links());
+        let (task_of, links, pages) = (plan.routes.finder(), plan.routes.links(), T::pages(self.pages));
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
         for sent in sends {
             let (to, time) = (sent.address().to(), sent.address().time(base));
-            let mailbox = mailbox_of(to);
+            let task = task_of(to);
             debug_assert!(time >= plan.base);
             if time < usual && !own.holds(to) {
-                firsts.note(time, mailbox < links);
-                mail[mailbox].push_in_reach(sent);
+                if task < links {
+                    firsts.note(time, true);
+                    mail[task].push_in_reach(sent);
+                } else {
+                    firsts.note(time, false);
+                    pages.push(task, sent);
+                }
                 continue;
             }
             std::hint::cold_path();
@@ -226,8 +234,8 @@ impl<E: Event> Post<'_, E> {
             if own.holds(to) {
                 staying.push(*sent);
             } else {
-                firsts.note(time, mailbox < links);
-                mail[mailbox].push_narrow(sent, time, plan.base);
+                firsts.note(time, task < links);
+                mail[task.min(links)].push_narrow(sent, time, plan.base);
             }
         }
         self.firsts = firsts;

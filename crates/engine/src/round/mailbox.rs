@@ -3,8 +3,9 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund};
-use warpsim_model::{Event, LpId, Time, prefetch_at, touch};
+use warpsim_model::{Event, LpId, Time, prefetch_at};
 
+use super::paged_mail::PagedMail;
 use crate::wire::{self, Parcelled};
 
 /// A mailbox keeps room for so many events however few it had.
@@ -36,9 +37,17 @@ pub(crate) struct NarrowMail {
     pub refunds: Vec<Refund>,
 }
 
-/// A narrow event, which has a list of its own in a mailbox.
+/// The same, by the blocks that they are for.
+#[derive(Default)]
+pub(crate) struct NarrowPages {
+    pub arrivals: PagedMail<Arrival>,
+    pub refunds: PagedMail<Refund>,
+}
+
+/// A narrow event, which has a list of its own in a mailbox, and pages of its own.
 pub(crate) trait Mailed: Parcelled {
     fn list(mail: &mut NarrowMail) -> &mut Vec<Self>;
+    fn pages(mail: &mut NarrowPages) -> &mut PagedMail<Self>;
 }
 
 impl Mailed for Arrival {
@@ -46,11 +55,21 @@ impl Mailed for Arrival {
     fn list(mail: &mut NarrowMail) -> &mut Vec<Self> {
         &mut mail.arrivals
     }
+
+    #[inline(always)]
+    fn pages(mail: &mut NarrowPages) -> &mut PagedMail<Self> {
+        &mut mail.arrivals
+    }
 }
 
 impl Mailed for Refund {
     #[inline(always)]
     fn list(mail: &mut NarrowMail) -> &mut Vec<Self> {
+        &mut mail.refunds
+    }
+
+    #[inline(always)]
+    fn pages(mail: &mut NarrowPages) -> &mut PagedMail<Self> {
         &mut mail.refunds
     }
 }
@@ -134,14 +153,13 @@ impl<E: Copy> Mailbox<E> {
         self.events.len() + self.narrow.arrivals.len() + self.narrow.refunds.len()
     }
 
-    /// All but its parcels.
+    /// Its envelopes and its anti-messages.
     #[inline]
     pub fn contents(&self) -> Bundle<'_, E> {
-        let Self { events, anti_messages, narrow: NarrowMail { arrivals, refunds }, .. } = self;
-        Bundle { events, anti_messages, arrivals, refunds }
+        Bundle { events: &self.events, anti_messages: &self.anti_messages }
     }
 
-    /// Forgets those, and keeps their room.
+    /// Forgets all but its parcels, and keeps their room.
     pub fn forget_contents(&mut self) {
         self.events.clear();
         self.anti_messages.clear();
@@ -176,25 +194,15 @@ impl<E: Copy> Mailbox<E> {
     }
 }
 
-/// Some of what one worker has sent to one task in one round.
+/// Some of the envelopes that one worker has sent to one task in one round.
 #[derive(Clone, Copy)]
 pub(crate) struct Bundle<'a, E> {
     pub events: &'a [Envelope<E>],
     /// Each with the number of those events that were sent before it.
     pub anti_messages: &'a [(usize, AntiMessage)],
-    pub arrivals: &'a [Arrival],
-    pub refunds: &'a [Refund],
 }
 
 impl<'a, E> Bundle<'a, E> {
-    /// Brings it into the cache from wherever its sender left it.
-    #[inline]
-    pub fn touch(self) {
-        touch(self.events);
-        touch(self.arrivals);
-        touch(self.refunds);
-    }
-
     /// Its envelopes in order: runs of events, each with the anti-message that follows it, if any.
     #[inline]
     pub fn runs(self) -> impl Iterator<Item = (&'a [Envelope<E>], Option<AntiMessage>)> {

@@ -14,6 +14,7 @@ pub mod mail;
 pub mod mailbox;
 pub mod mode;
 pub mod options;
+pub mod paged_mail;
 pub mod plan;
 pub mod routes;
 pub mod scheduler;

@@ -5,8 +5,8 @@ use warpsim_model::kernel::Key;
 use warpsim_model::{Model, Time};
 
 use super::long_window::Verdict;
-use super::mail::Mail;
-use super::mailbox::{Bundle, Mailbox};
+use super::mail::{Letters, Mail};
+use super::mailbox::Mailbox;
 use super::mode::Mode;
 use super::routes::Routes;
 use super::scheduler::{Outputs, WorkerOutput};
@@ -70,11 +70,11 @@ impl RoundPlan {
         &'a self,
         task: usize,
         outputs: &'a Outputs<RoundOutput<M>>,
-    ) -> impl Iterator<Item = Bundle<'a, M::Event>> + Clone {
+    ) -> impl Iterator<Item = Letters<'a, M::Event>> + Clone {
         let senders = self.senders.iter().filter(move |(_, receivers)| receivers.may_have(task));
         let mails = senders.map(|&(sender, _)| &outputs.of(sender).mail);
         mails.clone().for_each(|mail| mail.prefetch_for_block(task));
-        mails.flat_map(move |mail| mail.for_block(task))
+        mails.filter_map(move |mail| mail.for_block(task))
     }
 
     /// The same for a link.

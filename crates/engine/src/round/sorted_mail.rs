@@ -1,17 +1,17 @@
-//! A worker's mail for the blocks of its host, sorted by task.
+//! A worker's envelopes for the blocks of its host, sorted by task.
 //!
 //! A turn sends a few events each to hundreds of blocks, so with a list for each, every send would miss the cache. They all
-//! go into one [`Mailbox`] instead, which is sorted by counting when it is full or the worker has run out of tasks. The
+//! go into one [mailbox](super::mailbox) instead, which is sorted by counting when it is full or the worker has run out of tasks. The
 //! cost follows the amount of mail, and not the number of tasks. See journal/sorted-mail.md.
 
 use std::mem::take;
 
 use crossbeam_utils::CachePadded;
 use fixedbitset::FixedBitSet;
-use warpsim_model::kernel::{Arrival, Envelope, Narrow, Refund};
+use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, prefetch_at, prefetch_one};
 
-use super::mailbox::{AntiMessage, Bundle, Mailbox, PATIENCE, SPARE_ROOM};
+use super::mailbox::{AntiMessage, Bundle, PATIENCE, SPARE_ROOM};
 use super::routes::Routes;
 use super::summary::Receivers;
 
@@ -22,7 +22,7 @@ pub(super) struct SortedMail<E> {
     /// Every worker reads this, and it changes only when a list needs more room or less.
     lists: CachePadded<Lists<E>>,
     /// How much of each lane is filled, and how many labels there are beyond each task's first.
-    filled: [u32; 4],
+    filled: [u32; LANES],
     later_labels: usize,
     /// The tasks that have mail, and the place of each one's last label.
     receivers: FixedBitSet,
@@ -38,44 +38,41 @@ struct Lists<E> {
     tasks: usize,
     events: Vec<Envelope<E>>,
     anti_messages: Vec<(usize, AntiMessage)>,
-    arrivals: Vec<Arrival>,
-    refunds: Vec<Refund>,
 }
 
 const EVENTS: usize = 0;
 const ANTI_MESSAGES: usize = 1;
-const ARRIVALS: usize = 2;
-const REFUNDS: usize = 3;
+const LANES: usize = 2;
 
 /// Where a [`Bundle`] is.
 #[derive(Clone, Copy, Default)]
 struct Label {
     /// Its start and its end in each lane.
-    spans: [[u32; 2]; 4],
+    spans: [[u32; 2]; LANES],
     /// The place of the task's next label, or `u32::MAX`. It is zero if there is no bundle.
     next: u32,
 }
 
 impl<E> Default for SortedMail<E> {
     fn default() -> Self {
-        let (labels, events, anti_messages, arrivals, refunds) = Default::default();
-        let lists = Lists { labels, tasks: 0, events, anti_messages, arrivals, refunds }.into();
+        let (labels, events, anti_messages) = Default::default();
+        let lists = Lists { labels, tasks: 0, events, anti_messages }.into();
         let (filled, later_labels, receivers, last_labels, hint, sorter, too_roomy) = Default::default();
         Self { lists, filled, later_labels, receivers, last_labels, hint, sorter, too_roomy }
     }
 }
 
 impl<E: Copy> SortedMail<E> {
-    /// Adds a bundle for each of a host's `tasks` that the mailbox has anything for.
+    /// Adds a bundle for each of a host's `tasks` that this one has anything for.
     #[inline(never)]
-    pub fn add(&mut self, mailbox: &Mailbox<E>, tasks: usize, routes: &Routes) {
+    pub fn add(&mut self, bundle: Bundle<E>, tasks: usize, routes: &Routes) {
         let Self { lists, filled, sorter, .. } = self;
         if lists.tasks < tasks {
             (lists.labels, lists.tasks) = (vec![Label::default(); tasks], tasks);
             self.last_labels.resize(tasks, 0);
             (self.receivers, *sorter) = (FixedBitSet::with_capacity(tasks), Sorter::new(tasks));
         }
-        let Bundle { events, anti_messages, arrivals, refunds } = mailbox.contents();
+        let Bundle { events, anti_messages } = bundle;
         sorter.deal((events, |it| it.to), routes, &mut lists.events, (EVENTS, filled));
         let anti_messages = sorter.renumber(anti_messages, routes);
         sorter.deal(
@@ -84,8 +81,6 @@ impl<E: Copy> SortedMail<E> {
             &mut lists.anti_messages,
             (ANTI_MESSAGES, filled),
         );
-        sorter.deal((arrivals, |it| it.address().to()), routes, &mut lists.arrivals, (ARRIVALS, filled));
-        sorter.deal((refunds, |it| it.address().to()), routes, &mut lists.refunds, (REFUNDS, filled));
         for task in sorter.receivers.ones() {
             self.hint.insert(task);
             let mut place = task;
@@ -103,7 +98,9 @@ impl<E: Copy> SortedMail<E> {
     /// Starts to fetch a task's first label.
     #[inline]
     pub fn prefetch(&self, task: usize) {
-        self.lists.labels.get(task).inspect(|&label| prefetch_one(label));
+        if self.hint.may_have(task) {
+            self.lists.labels.get(task).inspect(|&label| prefetch_one(label));
+        }
     }
 
     /// A task's bundles, in the order in which they were sent.
@@ -112,30 +109,28 @@ impl<E: Copy> SortedMail<E> {
         fn part<T>(lane: &[T], [start, end]: [u32; 2]) -> &[T] {
             &lane[start as usize..end as usize]
         }
-        let Lists { labels, tasks, events, anti_messages, arrivals, refunds } = &*self.lists;
-        let first = labels[..*tasks].get(task).filter(|label| label.next != 0);
+        let Lists { labels, tasks, events, anti_messages } = &*self.lists;
+        let first = labels[..*tasks].get(task).filter(|label| self.hint.may_have(task) && label.next != 0);
         std::iter::successors(first, |label| labels.get(label.next as usize)).map(
             |Label { spans, .. }| Bundle {
                 events: part(events, spans[EVENTS]),
                 anti_messages: part(anti_messages, spans[ANTI_MESSAGES]),
-                arrivals: part(arrivals, spans[ARRIVALS]),
-                refunds: part(refunds, spans[REFUNDS]),
             },
         )
     }
 
     /// How many events it has.
     pub fn len(&self) -> usize {
-        [EVENTS, ARRIVALS, REFUNDS].map(|lane| self.filled[lane] as usize).iter().sum()
+        self.filled[EVENTS] as usize
     }
 
     /// Empties it, and says whether it has long had too much room.
     pub fn clear(&mut self) -> bool {
-        let Lists { labels, events, anti_messages, arrivals, refunds, .. } = &mut *self.lists;
+        let Lists { labels, events, anti_messages, .. } = &mut *self.lists;
         self.receivers.ones().for_each(|task| labels[task].next = 0);
         self.receivers.clear();
         (self.later_labels, self.hint) = Default::default();
-        let room = events.len() + anti_messages.len() + arrivals.len() + refunds.len();
+        let room = events.len() + anti_messages.len();
         let needed = take(&mut self.filled).iter().map(|&filled| SPARE_ROOM + 8 * filled as usize).sum();
         self.too_roomy = if room > needed { self.too_roomy + 1 } else { 0 };
         self.too_roomy >= PATIENCE
@@ -159,7 +154,7 @@ struct Sorter {
     receivers: FixedBitSet,
     /// By task.
     counts: Vec<u32>,
-    spans: Vec<[[u32; 2]; 4]>,
+    spans: Vec<[[u32; 2]; LANES]>,
     /// The task of each item of the lane that was dealt last.
     tasks: Vec<u32>,
 }
@@ -177,7 +172,7 @@ impl Sorter {
         (items, receiver): (&[T], impl Fn(&T) -> LpId),
         routes: &Routes,
         sorted: &mut Vec<T>,
-        (lane, filled): (usize, &mut [u32; 4]),
+        (lane, filled): (usize, &mut [u32; LANES]),
     ) {
         self.tasks.clear();
         if let Some(&filler) = items.first() {

@@ -18,6 +18,11 @@ impl Receivers {
     }
 
     #[inline]
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    #[inline]
     pub fn may_have(self, task: usize) -> bool {
         self.0 >> (task % 64) & 1 == 1
     }

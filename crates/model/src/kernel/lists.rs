@@ -283,6 +283,12 @@ impl<T: Copy, const PAGE: usize> Lists<T, PAGE> {
         }
     }
 
+    /// Exchanges its empty pages for those of some `others`.
+    #[inline]
+    pub fn swap_spare(&mut self, others: &mut Self) {
+        std::mem::swap(self.spare(), others.spare());
+    }
+
     /// Keeps empty pages for so many items at most.
     #[inline]
     pub(super) fn trim(&mut self, items: usize) {

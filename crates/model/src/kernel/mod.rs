@@ -2,6 +2,8 @@
 //!
 //! It is in this crate only because a handler's [`Context`](crate::Context) works on it directly.
 
+#[cfg(target_arch = "x86_64")]
+mod bitonic;
 mod buckets;
 mod early;
 mod effects;
@@ -25,7 +27,7 @@ pub use quantum::{DOWNLINK, LONGEST_NARROW, Quantum};
 pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
-pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_track};
+pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_tracks};
 pub use vectors::{only_with_avx512, with_avx2};
 
 pub use crate::context::{Call, context, has_tally_panicked};
@@ -33,7 +35,7 @@ pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
 pub use crate::output::Shares;
-pub use crate::prefetch::prefetch_head;
+pub use crate::prefetch::{prefetch_head, prefetch_to_write};
 pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
-use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
+use super::{Buckets, EarlyCredits, LpSpan, Neighbours, REACH, RING, STAGES, Spacing, list_of};
 use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
@@ -122,6 +122,16 @@ impl<E: Copy> Quantum<E> {
     #[inline(always)]
     pub(crate) fn is_routine(&self, delay: Time, link: Link) -> bool {
         self.too_soon[link.kind()].is_passed_by(delay)
+    }
+
+    /// The LPs to which a send is routine, of a sender that has these `neighbours`. It says nothing of downlinks.
+    #[inline(always)]
+    pub(crate) fn routine_within(&self, delay: Time, neighbours: &Neighbours) -> LpSpan {
+        match [0, 1, 2].map(|class| self.too_soon[class * STAGES].is_passed_by(delay)) {
+            [true, true, true] => (0..u32::MAX).into(),
+            [false, true, true] => neighbours.near,
+            _ => LpSpan::default(),
+        }
     }
 
     /// The same for an event that an LP schedules for itself.

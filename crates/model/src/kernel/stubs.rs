@@ -10,11 +10,15 @@ const FEW: usize = 24;
 
 /// Stands for a packet. From the top down it has its time within the bucket, its turn in that instant, and its place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(transparent)]
 pub struct Stub(u64);
 
 impl Stub {
     /// Places are below this.
     pub const PLACES: usize = 1 << PORT_SHIFT;
+
+    /// It comes after all that stand for packets.
+    pub const LAST: Self = Self(u64::MAX);
 
     /// It has no turn yet.
     #[inline(always)]
@@ -51,7 +55,8 @@ pub(crate) fn sort(
 ) {
     let with_turn = |stub: Stub| stub.with_turn(arrivals, base);
     if stubs.len() <= FEW {
-        return sort_few(stubs, arrivals, base);
+        stubs.iter_mut().for_each(|stub| *stub = with_turn(*stub));
+        return sort_few(stubs);
     }
     room.resize(room.len().max(stubs.len()), Stub::default());
     let sorted = match stubs.len() {
@@ -68,18 +73,38 @@ pub(crate) fn are_in_order(stubs: &[Stub]) -> bool {
     stubs.array_windows().all(|[one, next]| one.0 | ((1 << TIME_SHIFT) - 1) < next.0)
 }
 
-/// Puts stubs in order that are usually few.
-#[inline(always)]
-pub(crate) fn sort_track(stubs: &mut [Stub], arrivals: &[Arrival], base: Time) {
-    if !are_in_order(stubs) {
-        sort_few(stubs, arrivals, base);
+/// Sorts each of the `tracks` that is `chosen`, as far as its count. Their stubs have their turns, in a bucket of this `length`.
+#[inline(never)]
+pub(crate) fn sort_tracks<const ROOM: usize>(
+    tracks: &mut [[Stub; ROOM]],
+    counts: &[u32],
+    chosen: &[u32],
+    length: Time,
+) {
+    #[cfg(target_arch = "x86_64")]
+    if length.0 <= super::bitonic::LONGEST && is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn by_vectors<const ROOM: usize>(tracks: &mut [[Stub; ROOM]], counts: &[u32], chosen: &[u32]) {
+            for &track in chosen {
+                let (stubs, count) = (&mut tracks[track as usize], counts[track as usize] as usize);
+                match stubs.first_chunk_mut() {
+                    Some(first) if count <= first.len() => super::bitonic::sort(first, count),
+                    _ => sort_few(&mut stubs[..count.min(ROOM)]),
+                }
+            }
+        }
+        #[expect(unsafe_code)]
+        // SAFETY: the processor has AVX2.
+        return unsafe { by_vectors(tracks, counts, chosen) };
+    }
+    for &track in chosen {
+        sort_few(&mut tracks[track as usize][..ROOM.min(counts[track as usize] as usize)]);
     }
 }
 
-/// Gives them their turns, and sorts them.
+/// Sorts stubs that have their turns.
 #[inline(never)]
-fn sort_few(stubs: &mut [Stub], arrivals: &[Arrival], base: Time) {
-    stubs.iter_mut().for_each(|stub| *stub = stub.with_turn(arrivals, base));
+fn sort_few(stubs: &mut [Stub]) {
     macro_rules! by_length {
         ($($length:literal)*) => {
             match stubs.len() {
@@ -170,6 +195,27 @@ fn finish(stubs: &mut [Stub]) {
         match patience.checked_sub(nth - hole) {
             Some(left) => patience = left,
             None => return stubs.sort_unstable(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Random;
+
+    #[test]
+    fn a_track_of_any_length_is_sorted_with_vectors_and_without() {
+        let mut random = Random::new(1, 0);
+        for count in (0..=FEW).cycle().take(5000) {
+            // The earliest stubs have the bits of subnormal numbers.
+            let length =
+                [Time(2), Time(1 << 20), Time(REACH.0 / 4), Time(REACH.0 / 2)][random.below(4) as usize];
+            let mut tracks = [[(); FEW].map(|()| Stub(random.below(length.0 << TIME_SHIFT)))];
+            let mut expected = tracks[0][..count].to_vec();
+            expected.sort_unstable();
+            sort_tracks(&mut tracks, &[count as u32], &[0], length);
+            assert_eq!(tracks[0][..count], expected);
         }
     }
 }

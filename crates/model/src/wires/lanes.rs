@@ -2,22 +2,21 @@
 //!
 //! A *lane* has two *tracks*, such as one for data and one for control, which are sorted apart.
 
-use super::packets::{Packet, packet_of};
-use crate::kernel::{Arrival, Stub, sort_track};
+use super::packets::{Packet, PacketRoom, packet_of};
+use crate::kernel::{Arrival, Stub, sort_tracks};
 use crate::{Packets, Time};
 
-/// A track has room for so many packets. It is odd, so that tracks fall into different sets of the cache.
-const ROOM: usize = 17;
-/// With more lanes than this for each packet, it is quicker to mark those that have any than to look at all.
-const SPARSE: usize = 1;
+/// A track has room for so many packets. That is an odd number of cache lines, so that tracks fall into all sets of the cache.
+const ROOM: usize = 24;
 
-/// A worker's memory for [`Lanes`].
+/// A worker's memory for [`Lanes`]. A lane's tracks are numbered twice its own number, and one more.
 #[derive(Default)]
 pub(super) struct LaneRoom {
-    /// By lane and track.
-    counts: Vec<[u32; 2]>,
-    stubs: Vec<[[Stub; ROOM]; 2]>,
-    /// A bit for each lane that has packets.
+    /// By track.
+    counts: Vec<u32>,
+    stubs: Vec<[Stub; ROOM]>,
+    /// The tracks that have packets, and a bit for each of their lanes.
+    listed: Vec<u32>,
     used: Vec<u64>,
     /// The packets for which their tracks had no room, by the numbers of those; and then all of one lane's.
     overflow: Vec<(usize, Stub)>,
@@ -40,30 +39,24 @@ impl Packets<'_> {
         lanes: usize,
         mut lane_of: impl FnMut(Packet) -> Option<(u16, bool)>,
     ) -> Option<Lanes<'_>> {
-        let (arrivals, base, room) = (self.arrivals, self.base, &mut self.room.as_mut()?.lanes);
+        let (arrivals, base, PacketRoom { lanes: room, length, .. }) =
+            (self.arrivals, self.base, &mut **self.room.as_mut()?);
         room.clear(lanes);
-        let (counts, stubs) =
-            (room.counts[..lanes].as_flattened_mut(), room.stubs[..lanes].as_flattened_mut());
-        let is_sparse = lanes > SPARSE * self.stubs.len();
+        let (counts, stubs) = (&mut room.counts[..2 * lanes], &mut room.stubs[..2 * lanes]);
+        let (listed, mut tracks) = (&mut room.listed[..], 0);
         for &stub in &*self.stubs {
-            let (lane, is_second) = lane_of(packet_of(stub, arrivals, base))?;
+            let (packet, stub) = (packet_of(stub, arrivals, base), stub.with_turn(arrivals, base));
+            let (lane, is_second) = lane_of(packet)?;
             let track = 2 * usize::from(lane) + usize::from(is_second);
             let count = counts[track];
-            counts[track] = count + 1;
+            (counts[track], listed[tracks]) = (count + 1, track as u32);
+            tracks += usize::from(count == 0);
             match stubs[track].get_mut(count as usize) {
                 Some(place) => *place = stub,
                 None => overflow(&mut room.overflow, track, stub),
             }
-            if is_sparse {
-                room.used[track / 128] |= 1 << (track / 2 % 64);
-            }
         }
-        if !is_sparse {
-            room.mark_used(lanes);
-        }
-        if !room.overflow.is_empty() {
-            room.overflow.sort_unstable();
-        }
+        room.sort(tracks, *length);
         self.stubs = &mut [];
         Some(Lanes { arrivals, base, room })
     }
@@ -78,30 +71,54 @@ fn overflow(list: &mut Vec<(usize, Stub)>, track: usize, stub: Stub) {
 impl LaneRoom {
     #[inline]
     fn clear(&mut self, lanes: usize) {
-        if self.counts.len() < lanes {
-            self.counts.resize(lanes, [0; 2]);
-            self.stubs.resize(lanes, Default::default());
+        if self.counts.len() < 2 * lanes {
+            self.grow(2 * lanes);
         }
-        self.counts[..lanes].fill([0; 2]);
+        self.counts[..2 * lanes].fill(0);
         self.used.clear();
-        self.used.resize(lanes.div_ceil(64), 0);
+        (0..lanes.div_ceil(64)).for_each(|_| self.used.push(0));
         self.overflow.clear();
     }
 
+    #[cold]
+    fn grow(&mut self, tracks: usize) {
+        self.counts.resize(tracks, 0);
+        self.stubs.resize(tracks, Default::default());
+        self.listed.resize(tracks + 1, 0);
+    }
+
+    /// Marks the lanes of so many `tracks` that are listed, and sorts those that have several packets. Their bucket has this `length`.
     #[inline]
-    fn mark_used(&mut self, lanes: usize) {
-        for (word, counts) in self.used.iter_mut().zip(self.counts[..lanes].chunks(64)) {
-            *word = counts.iter().rfold(0, |word, &counts| word << 1 | u64::from(counts != [0; 2]));
+    fn sort(&mut self, tracks: usize, length: Time) {
+        let (listed, counts, used, mut several) =
+            (&mut self.listed[..tracks], &self.counts[..], &mut self.used[..], 0);
+        for nth in 0..tracks {
+            let track = listed[nth];
+            used[track as usize / 128] |= 1 << (track / 2 % 64);
+            listed[several] = track;
+            several += usize::from(counts[track as usize] > 1);
+        }
+        if several > 0 {
+            sort_tracks(&mut self.stubs, counts, &listed[..several], length);
+        }
+        if !self.overflow.is_empty() {
+            self.overflow.sort_unstable();
         }
     }
 
     #[cold]
     fn long_lane(&mut self, lane: usize) -> [&mut [Stub]; 2] {
-        for (nth, long) in self.long.iter_mut().enumerate() {
-            let (count, track) = (self.counts[lane][nth] as usize, 2 * lane + nth);
+        for (track, long) in (2 * lane..).zip(&mut self.long) {
             let rest = &self.overflow[self.overflow.partition_point(|&(other, _)| other < track)..];
             long.clear();
-            long.extend(self.stubs[lane][nth].iter().chain(rest.iter().map(|(_, stub)| stub)).take(count));
+            long.extend(
+                self.stubs[track]
+                    .iter()
+                    .chain(rest.iter().map(|(_, stub)| stub))
+                    .take(self.counts[track] as usize),
+            );
+            // It has two runs, which this merges.
+            long.sort();
         }
         self.long.each_mut().map(Vec::as_mut_slice)
     }
@@ -117,16 +134,14 @@ impl Lanes<'_> {
     /// The packets of a lane's two tracks, each in their order.
     #[inline(always)]
     pub fn packets(&mut self, lane: usize) -> [Packets<'_>; 2] {
-        let (arrivals, base, counts) =
-            (self.arrivals, self.base, self.room.counts[lane].map(|count| count as usize));
+        let (arrivals, base) = (self.arrivals, self.base);
+        let counts = self.room.counts.as_chunks::<2>().0[lane].map(|count| count as usize);
         let [first, second] = if counts[0].max(counts[1]) <= ROOM {
-            let [first, second] = &mut self.room.stubs[lane];
+            let [first, second] = &mut self.room.stubs.as_chunks_mut().0[lane];
             [&mut first[..counts[0]], &mut second[..counts[1]]]
         } else {
             self.room.long_lane(lane)
         };
-        sort_track(first, arrivals, base);
-        sort_track(second, arrivals, base);
         [
             Packets { arrivals, stubs: first, base, room: None },
             Packets { arrivals, stubs: second, base, room: None },

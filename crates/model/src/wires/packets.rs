@@ -88,13 +88,11 @@ impl<'a> Packets<'a> {
         self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
     }
 
-    /// Whether there is an `nth`, and it comes before the one at some `place` among `others` of the same call, if there is one.
+    /// Only for those of a [lane](crate::Lanes::packets): what compares as the `nth` does with any other of its call, in either
+    /// track. If there is none, it is above them all.
     #[inline(always)]
-    pub fn precedes(&self, nth: usize, others: &Packets, place: usize) -> bool {
-        let with_turn = |stub: &Stub| stub.with_turn(self.arrivals, self.base);
-        self.stubs
-            .get(nth)
-            .is_some_and(|own| others.stubs.get(place).is_none_or(|other| with_turn(own) < with_turn(other)))
+    pub fn rank_of(&self, nth: usize) -> Stub {
+        self.stubs.get(nth).copied().unwrap_or(Stub::LAST)
     }
 
     /// Looks at them without taking any.

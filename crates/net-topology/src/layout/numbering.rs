@@ -18,6 +18,12 @@ pub enum Numbering {
         per_router: SmallDivisor,
         count: u32,
     },
+    /// The same, but consecutive endpoints are dealt out over a run of as many routers as there are `rails`, until those are full.
+    Railed {
+        rails: SmallDivisor,
+        per_router: SmallDivisor,
+        count: u32,
+    },
     Listed(Box<Listing>),
 }
 
@@ -49,6 +55,16 @@ impl Numbering {
         let places =
             routers().flat_map(|router| (0..topology.endpoints_at(router)).map(move |place| (router, place)));
         let number = |position: u32| given.map_or(EndpointId(position), |given| given[position as usize]);
+        let has_rails = |rails: &u32| is_even && (2..=1 << 16).contains(rails) && each <= 1 << 16;
+        if let Some(rails) = given.and_then(|given| Some(given.get(1)?.0)).filter(has_rails) {
+            let railed =
+                Self::Railed { rails: SmallDivisor::new(rails), per_router: SmallDivisor::new(each), count };
+            let fits =
+                |(endpoint, home): (EndpointId, Home)| endpoint.0 < count && railed.home(endpoint) == home;
+            if (0..count).map(number).zip(places.clone()).all(fits) {
+                return railed;
+            }
+        }
         let mut ascending = Vec::from_iter((0..count).map(number));
         ascending.sort_unstable();
         let listed = ascending.last().map_or(0, |last| last.index() + 1).min(SPREAD * ascending.len());
@@ -64,12 +80,17 @@ impl Numbering {
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
-    #[inline]
+    #[inline(always)]
     pub fn home(&self, endpoint: EndpointId) -> Home {
         match self {
             Self::Regular { per_router, .. } => {
                 let (router, place) = per_router.split(endpoint.0);
                 (RouterId(router), place)
+            }
+            Self::Railed { rails, per_router, .. } => {
+                let (server, rail) = rails.split(endpoint.0);
+                let (run, place) = per_router.split(server);
+                (RouterId(run * rails.get() + rail), place)
             }
             Self::Listed(listing) => {
                 listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
@@ -79,7 +100,7 @@ impl Numbering {
 
     pub fn count(&self) -> u32 {
         match self {
-            Self::Regular { count, .. } => *count,
+            Self::Regular { count, .. } | Self::Railed { count, .. } => *count,
             Self::Listed(listing) => listing.ascending.len() as u32,
         }
     }
@@ -87,7 +108,7 @@ impl Numbering {
     /// The endpoint that has so many with lower numbers.
     pub fn nth(&self, position: u32) -> EndpointId {
         match self {
-            Self::Regular { .. } => EndpointId(position),
+            Self::Regular { .. } | Self::Railed { .. } => EndpointId(position),
             Self::Listed(listing) => listing.ascending[position as usize],
         }
     }
@@ -95,7 +116,9 @@ impl Numbering {
     /// How many endpoints have lower numbers, if this one exists.
     pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
         match self {
-            Self::Regular { count, .. } => Some(endpoint.0).filter(|number| number < count),
+            Self::Regular { count, .. } | Self::Railed { count, .. } => {
+                Some(endpoint.0).filter(|number| number < count)
+            }
             Self::Listed(listing) => {
                 listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
             }

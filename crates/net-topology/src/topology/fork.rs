@@ -35,6 +35,12 @@ impl Fork {
         if within < self.leaves { Some(self.leaves_of_child.split(within).0) } else { None }
     }
 
+    /// Unless it is a leaf.
+    #[inline(always)]
+    pub fn first_port_to_child(&self) -> Option<PortId> {
+        (self.leaves > 0).then_some(PortId(self.ports_up as u16))
+    }
+
     /// How many ports lead to each child.
     #[inline(always)]
     pub fn cables(&self) -> u32 {

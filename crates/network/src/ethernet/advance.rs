@@ -54,7 +54,7 @@ impl Advance<EthernetModel> for Advancer<'_> {
     #[inline(always)]
     fn fetch_early<'e>(&self, device: &Device, frames: &Packets, events: impl Iterator<Item = &'e Event>) {
         match device {
-            Device::Switch(switch) => switch.fetch_early(frames),
+            Device::Switch(switch) => switch.fetch_early(frames, self.network),
             Device::Endpoint(endpoint) => {
                 endpoint.fetch_early(frames);
                 events.for_each(|event| endpoint.fetch_early_for(event));

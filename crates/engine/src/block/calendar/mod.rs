@@ -40,11 +40,12 @@ const LEAST_SPARE: usize = 256;
 const OFTEN_FILLED: [u64; 2] = [8, 64];
 
 /// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
-pub(crate) struct Room<E>(Box<(Sorter, Contents<E>)>);
+/// So do its empty pages for packets and credits, which are those of some buckets that stay empty.
+pub(crate) struct Room<E: Copy>(Box<(Sorter, Contents<E>)>, Buckets<E>);
 
-impl<E> Default for Room<E> {
+impl<E: Copy> Default for Room<E> {
     fn default() -> Self {
-        Self(Box::default())
+        Self(Box::default(), Buckets::default())
     }
 }
 
@@ -138,13 +139,21 @@ impl<E: Event> Calendar<E> {
         self.file(envelopes);
     }
 
-    /// The same for narrow events that have this `base`. They all take much the same time, so one stands for all.
+    /// The same for some `pages` of narrow events that have this `base`, and returns how many they are. They all take much the same
+    /// time, so one stands for all.
     #[inline]
-    pub fn extend_narrow(&mut self, base: Time, items: &[impl Narrow + Item<E>]) {
-        if let Some(item) = items.get(items.len() / 2) {
-            self.count_mail(item.address().time(base), items.len());
-            self.file_narrow(base, items);
+    pub fn extend_narrow<'a, T: Narrow + Item<E> + 'a>(
+        &mut self,
+        base: Time,
+        pages: impl Iterator<Item = &'a [T]>,
+    ) -> usize {
+        let (mut count, mut sample) = (0, None);
+        for page in pages {
+            (count, sample) = (count + page.len(), sample.or(page.get(page.len() / 2)));
+            self.file_narrow(base, page);
         }
+        sample.inspect(|item| self.count_mail(item.address().time(base), count));
+        count
     }
 
     /// Adds events, and leaves it to the caller to [count](Self::count_delay) them.
@@ -347,6 +356,10 @@ impl<E: Event> Calendar<E> {
     #[inline]
     pub fn swap_room(&mut self, room: &mut Room<E>) {
         std::mem::swap(&mut self.sorting, &mut room.0);
+        if crate::exp(0) == 0 {
+            self.buckets.arrivals.swap_spare(&mut room.1.arrivals);
+            self.buckets.refunds.swap_spare(&mut room.1.refunds);
+        }
     }
 
     /// A key that is no later than the earliest event's. If that event's bucket begins at `least` or later, its start will do.

@@ -3,11 +3,10 @@
 //! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
-use warpsim_model::{Header, Link, Random, Time};
+use warpsim_model::{Header, Link, LpId, Outlet, Random, Time};
 
-use crate::ethernet::Context;
 use crate::ethernet::frame::Frame;
-use crate::ethernet::routes;
+use crate::ethernet::{Context, Event, routes};
 use crate::ids::{PortId, RouterId};
 use crate::packet::Leg;
 use crate::topology::slicing::Parent;
@@ -25,20 +24,32 @@ pub fn address(
     network: &Network,
     cx: &Context,
 ) -> Option<(Link, PortId)> {
-    if let Some(parent) = parent {
-        let (leaf, _) = network.placement.home(frame().destination());
-        if parent.may_lose(|| usual_output(parent, frame(), network)) || frame().leg() != Leg::Direct {
-            return None;
-        }
-        if let Some(child) = parent.fork.child_towards(leaf) {
-            let cables = parent.fork.cables();
-            let cable =
-                if cables == 1 { 0 } else { routes::choose(cables, parent.router, &frame(), network) };
-            let (slice, port) = network.placement.slicing.as_ref()?.address(parent, input, (child, cable));
-            return Some((cx.link_to(slice), port));
-        }
+    let Some(parent) = parent else { return Some((peer, input)) };
+    Some(
+        slice_for((parent, input), frame, network)?
+            .map_or((peer, input), |(slice, port)| (cx.link_to(slice), port)),
+    )
+}
+
+/// The same for one that comes to a parent's `input`: the slice and its port, unless it stays with the parent.
+#[inline(always)]
+fn slice_for(
+    (parent, input): (&Parent, PortId),
+    frame: impl Fn() -> Frame + Copy,
+    network: &Network,
+) -> Option<Option<(LpId, PortId)>> {
+    if parent.may_lose(|| usual_output(parent, frame(), network)) || frame().leg() != Leg::Direct {
+        return None;
     }
-    Some((peer, input))
+    let (leaf, _) = network.placement.home(frame().destination());
+    let Some(child) = parent.fork.child_towards(leaf) else { return Some(None) };
+    let cable = if parent.fork.cables() == 1 { 0 } else { cable_of(parent, frame(), network) };
+    Some(Some(network.placement.slicing.as_ref()?.address(parent, input, (child, cable))))
+}
+
+#[inline(never)]
+fn cable_of(parent: &Parent, frame: Frame, network: &Network) -> u32 {
+    routes::choose(parent.fork.cables(), parent.router, &frame, network)
 }
 
 /// The same for any frame, which will arrive at this `time`. It may begin a detour there.
@@ -56,32 +67,41 @@ pub fn address_with_care(
     at_slice.map_or((peer, input), |(slice, port)| (cx.link_to(slice), port))
 }
 
-/// Has a switch send the frame that has this `header` over a sound link, on which it stays narrow.
-#[inline(never)]
-pub fn send(way: &Way, header: &Header, is_marked: bool, flight: Time, network: &Network, cx: &mut Context) {
-    #[cold]
-    #[inline(never)]
-    fn with_care(
-        way: &Way,
-        header: &Header,
-        is_marked: bool,
-        flight: Time,
-        network: &Network,
-        cx: &mut Context,
-    ) {
-        let mut onward = *header;
-        Frame::through_switch(header, is_marked)(&mut onward);
-        let mut frame = Frame::read(way.1.0, &onward);
-        let (to, port) = address_with_care(*way, &mut frame, cx.now() + flight, network, cx);
-        cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
-    }
-
-    match address(*way, || Frame::read(0, header), network, cx) {
-        Some((to, port)) => {
-            cx.send_packet(to, port.0, flight, header, Frame::through_switch(header, is_marked))
+/// Has a switch send the frame that has this `header` over a sound link to a parent's `input`, where it comes at this `time`. It says
+/// false instead if that takes [care](send_with_care).
+#[inline(always)]
+pub fn send(
+    outlet: &mut Outlet<Event>,
+    (parent, input): (&Parent, PortId),
+    (header, is_marked): (&Header, bool),
+    time: Time,
+    network: &Network,
+) -> bool {
+    match slice_for((parent, input), || Frame::read(0, header), network) {
+        Some(None) => outlet.send(time, header, Frame::through_switch(header, is_marked)),
+        Some(Some((slice, port))) if outlet.reaches(slice) => {
+            outlet.divert((slice, port.0), time, header, Frame::through_switch(header, is_marked));
         }
-        None => with_care(way, header, is_marked, flight, network, cx),
+        _ => return false,
     }
+    true
+}
+
+/// The same for any frame that stays narrow, and leaves now for so long a `flight`.
+#[cold]
+#[inline(never)]
+pub fn send_with_care(
+    way: Way,
+    (header, is_marked): (&Header, bool),
+    flight: Time,
+    network: &Network,
+    cx: &mut Context,
+) {
+    let mut onward = *header;
+    Frame::through_switch(header, is_marked)(&mut onward);
+    let mut frame = Frame::read(way.1.0, &onward);
+    let (to, port) = address_with_care(way, &mut frame, cx.now() + flight, network, cx);
+    cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
 }
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.

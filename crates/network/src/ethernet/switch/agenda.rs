@@ -73,6 +73,12 @@ impl Agenda {
             .flat_map(|(nth, &word)| bits(word).map(move |bit| PortId((64 * nth + bit) as u16)))
     }
 
+    /// Those bits.
+    #[inline(always)]
+    pub fn words(&self) -> &[u64] {
+        &self.listed
+    }
+
     /// The bits, for someone who goes through the outputs and sets them anew.
     #[inline(always)]
     pub fn words_mut(&mut self) -> &mut [u64] {

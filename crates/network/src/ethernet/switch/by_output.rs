@@ -3,7 +3,9 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_one};
+use std::hint::cold_path;
+
+use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_at, prefetch_one};
 
 use super::Switch;
 use super::calm::{self, Tally, Terms};
@@ -16,9 +18,15 @@ use crate::ethernet::frame::{Frame, Kind};
 use crate::ethernet::port::Port;
 use crate::ethernet::slices::foresight;
 use crate::ids::PortId;
+use crate::topology::slicing::Slicing;
 
 /// An output's queue is fetched so many outputs ahead.
 const AHEAD: usize = 3;
+/// With more outputs than this for each frame, it is quicker to route the frames twice than to fetch all outputs.
+const FEW_FRAMES: usize = 4;
+
+/// A frame that its output's outlet can't take: whether it is marked, when it begins to leave, and its flight.
+type Trouble = (Header, bool, [Time; 2]);
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -76,11 +84,21 @@ impl Switch {
     /// Deals frames out to their outputs, the data apart from the control, unless one needs care or the routing rule.
     #[inline(never)]
     fn deal_plainly<'a>(&self, frames: &'a mut Packets, network: &Network) -> Option<Lanes<'a>> {
-        frames.deal(
-            self.ports.len(),
-            #[inline(always)]
-            |(_, port, header)| lane(self.output_by_fields(|| Frame::read(port, header), network)?, header),
-        )
+        let outputs = self.ports.len();
+        match self.input_bits {
+            Some(bits) => frames.deal(
+                outputs,
+                #[inline(always)]
+                |(_, port, header)| lane(Slicing::split(PortId(port), bits.into())[0], header),
+            ),
+            None => frames.deal(
+                outputs,
+                #[inline(always)]
+                |(_, port, header)| {
+                    lane(self.output_by_destination(|| Frame::read(port, header), network)?, header)
+                },
+            ),
+        }
     }
 
     /// The same, unless one needs care or has no path.
@@ -121,7 +139,7 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) {
-        let mut due = Time::MAX;
+        let (mut due, troubles) = (Time::MAX, &mut Vec::new());
         for nth in 0..lanes.used().len() {
             let (mut busy, mut listed) =
                 (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
@@ -133,13 +151,14 @@ impl Switch {
             while busy != 0 {
                 let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
                 (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
-                let frames = &mut lanes.packets(id.index());
+                let mut frames = lanes.packets(id.index());
                 let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
                 if asks_rule {
-                    self.take_routed(id, frames, network, cx);
+                    cold_path();
+                    frames = self.take_routed(id, frames, network, cx);
                 }
-                if !self.advance_calmly(id, frames, [interval, through], network, cx) {
-                    self.output(id, network).advance(frames, through, cx);
+                if !self.advance_calmly(id, &mut frames, [interval, through], troubles, network, cx) {
+                    self.advance_output(id, frames, through, network, cx);
                 }
                 let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
                 if was_draining && departure == Time::MAX {
@@ -152,6 +171,18 @@ impl Switch {
         self.due = due;
     }
 
+    #[inline(never)]
+    fn advance_output(
+        &mut self,
+        id: PortId,
+        mut frames: [Packets; 2],
+        through: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        self.output(id, network).advance(&mut frames, through, cx);
+    }
+
     /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
     #[inline(always)]
     fn advance_calmly<'a>(
@@ -159,6 +190,7 @@ impl Switch {
         id: PortId,
         frames: &mut [Packets<'a>; 2],
         [interval, through]: [Time; 2],
+        troubles: &mut Vec<Trouble>,
         network: &'a Network,
         cx: &mut Context,
     ) -> bool {
@@ -187,48 +219,48 @@ impl Switch {
         } else {
             0
         };
-        let tally = Tally { interval, known, peaks: [0; 2], marked: 0 };
-        let terms = &mut Terms { class, through, limits, usual, network, tally };
+        let tally = &mut Tally { interval, known, peaks: [0; 2], marked: 0 };
+        let terms = &Terms { class, through, limits, usual, network, header: network.transport.header };
         let (way @ (peer, peer_port, parent), (queues, totals)) =
             (port.way(network), self.queues.of_output(id));
-        let (queue, latest) = (
-            &mut queues[usize::from(class)],
-            booked_until.saturating_add(usual.full.flight.max(usual.ack.flight)),
+        let latest = booked_until.saturating_add(usual.full.flight.max(usual.ack.flight));
+        let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest) else { return false };
+        let queue = &mut queues[usize::from(class)];
+        let is_through = calm::run(
+            (port, queue, totals),
+            frames,
+            (terms, tally),
+            #[inline(always)]
+            |header: &Header, is_marked, start: Time, flight: Time| {
+                let time = Time(start.0 + flight.0);
+                match parent {
+                    None => outlet.send(time, header, Frame::through_switch(header, is_marked)),
+                    Some(parent)
+                        if foresight::send(
+                            &mut outlet,
+                            (parent, peer_port),
+                            (header, is_marked),
+                            time,
+                            network,
+                        ) => {}
+                    Some(_) => put_aside(troubles, header, is_marked, [start, flight]),
+                }
+            },
         );
-        let is_through = if parent.is_none()
-            && let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest)
-        {
-            calm::run(
-                (port, queue, totals),
-                frames,
-                terms,
-                #[inline(always)]
-                move |header: &Header, is_marked, start: Time, flight: Time| {
-                    outlet.send(Time(start.0 + flight.0), header, Frame::through_switch(header, is_marked));
-                },
-            )
-        } else {
-            calm::run(
-                (port, queue, totals),
-                frames,
-                terms,
-                #[inline(always)]
-                |header: &Header, is_marked, start, flight| {
-                    cx.set_time(start);
-                    foresight::send(&way, header, is_marked, flight, network, cx);
-                },
-            )
-        };
         queue.release_spare();
-        if terms.tally.peaks != [0; 2] || terms.tally.marked > 0 {
-            self.record(id, terms, cx);
+        while let Some((header, is_marked, [start, flight])) = troubles.pop() {
+            cx.set_time(start);
+            foresight::send_with_care(way, (&header, is_marked), flight, network, cx);
+        }
+        if tally.peaks != [0; 2] || tally.marked > 0 {
+            self.record(id, tally, through, network, cx);
         }
         is_through
     }
 
     #[inline(never)]
-    fn record(&mut self, output: PortId, Terms { tally, through, network, .. }: &Terms, cx: &mut Context) {
-        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(*through), *through]) {
+    fn record(&mut self, output: PortId, tally: &Tally, through: Time, network: &Network, cx: &mut Context) {
+        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(through), through]) {
             if peak > 0 {
                 let port = &mut self.ports[output.index()];
                 port.peak_queue = port.peak_queue.max(peak);
@@ -242,21 +274,22 @@ impl Switch {
     }
 
     /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
+    /// Returns the rest.
     #[inline(never)]
-    fn take_routed(
+    fn take_routed<'a>(
         &mut self,
         output: PortId,
-        frames: &mut [Packets; 2],
+        mut frames: [Packets<'a>; 2],
         network: &Network,
         cx: &mut Context,
-    ) {
+    ) -> [Packets<'a>; 2] {
         let is_plain = |switch: &Self, (_, port, header): Packet| {
             switch.live_plain_output(&Frame::read(port, header), network).is_some()
         };
         let mut routed =
             frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
         while routed > 0
-            && let Some(packet @ (time, port, header)) = take_first(frames)
+            && let Some(packet @ (time, port, header)) = take_first(&mut frames)
         {
             let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
             routed -= usize::from(rerouted.is_some());
@@ -266,6 +299,7 @@ impl Switch {
                 cx,
             );
         }
+        frames
     }
 
     /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
@@ -276,29 +310,50 @@ impl Switch {
             && let Some(class) = port.next_class()
         {
             self.queues.get(port_at(outputs), class).prefetch();
-            self.records.prefetch(port_at(outputs));
         }
         outputs & outputs.wrapping_sub(1)
     }
 
-    /// Prefetches all its ports, if its `frames` will use most of them.
+    /// How many of its first ports are outputs of its own. The others are in slices.
     #[inline(always)]
-    pub fn fetch_early(&self, frames: &Packets) {
-        if 2 * frames.len() >= self.ports.len() {
-            self.ports.iter().for_each(prefetch_one);
-            self.queues.prefetch();
+    fn own_outputs(&self, network: &Network) -> usize {
+        let is_parent = network.placement.slicing.is_some() && self.input_bits.is_none();
+        self.fork
+            .and_then(|fork| fork.first_port_to_child())
+            .filter(|_| is_parent)
+            .map_or(self.ports.len(), |port| port.index())
+    }
+
+    /// Prefetches all its outputs, if its `frames` will use many of them.
+    #[inline(always)]
+    pub fn fetch_early(&self, frames: &Packets, network: &Network) {
+        prefetch_at(self.derived.listed().as_ptr());
+        let outputs = self.own_outputs(network);
+        if FEW_FRAMES * frames.len() >= outputs {
+            self.ports[..outputs].iter().for_each(prefetch_one);
+            self.queues.prefetch(outputs);
         }
     }
 
-    /// Otherwise it prefetches only theirs.
+    /// Then it prefetches the first queues, and otherwise the outputs of those frames.
     #[inline(always)]
     pub fn fetch_late(&self, frames: &Packets, network: &Network) {
-        if 2 * frames.len() < self.ports.len() {
+        if FEW_FRAMES * frames.len() < self.own_outputs(network) {
             for (_, port, header) in frames.iter() {
                 self.prefetch_output_of(&Frame::read(port, header), network);
             }
+        } else if let Some(&listed) = self.derived.listed().first() {
+            (0..AHEAD).fold(listed, |ahead, _| {
+                self.prefetch_next(ahead, |bits| PortId(bits.trailing_zeros() as u16))
+            });
         }
     }
+}
+
+#[cold]
+#[inline(never)]
+fn put_aside(troubles: &mut Vec<Trouble>, header: &Header, is_marked: bool, times: [Time; 2]) {
+    troubles.push((*header, is_marked, times));
 }
 
 /// The lane and the track of the frame that has this `header`, unless it needs care.

@@ -7,7 +7,7 @@
 //!
 //! A control packet that may have to wait or be dropped ends the stretch. It goes to the [output](super::output), like all after it.
 
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 
 use warpsim_model::{Header, Packets, Time};
 
@@ -26,7 +26,8 @@ pub struct Terms<'a> {
     pub limits: &'a Limits,
     pub usual: &'a UsualTransits,
     pub network: &'a Network,
-    pub tally: Tally,
+    /// The bytes of a packet's header.
+    pub header: u32,
 }
 
 /// What is to be recorded after a stretch.
@@ -46,209 +47,187 @@ pub trait Send: FnMut(&Header, bool, Time, Time) {}
 
 impl<F: FnMut(&Header, bool, Time, Time)> Send for F {}
 
+/// How far the queue's length has been followed.
+struct Gauge {
+    /// How many of the data packets are known to have come, and their bytes together with those that waited at the start.
+    seen: usize,
+    come: u32,
+}
+
 struct Stretch<'a, 'p, S> {
     port: &'a mut Port,
-    terms: &'a mut Terms<'p>,
+    terms: &'a Terms<'p>,
     data: &'a Packets<'p>,
-    control: &'a Packets<'p>,
     send: S,
-    free_at: Time,
-    /// How many of the `data` have left, and how many are known to have come. How many of the `control` packets have left.
+    /// How many of the `data` have left, and the bytes of all data that has.
     left: usize,
-    seen: usize,
-    booked: usize,
-    /// No data may begin to leave from this time on, until the next control packet or the stretch's end is seen to.
-    limit: Time,
-    /// The bytes that have been seen to come and have not left; and those of all that has not left, if all of the `data` are full.
-    waiting: u32,
-    at_most: u32,
-    /// While no more than this waits, it need not be known how much does.
-    quiet: u32,
-    /// Whether data has waited during all of the port's run of control packets.
-    is_counting: bool,
+    gone: u32,
+    /// Once so many bytes have gone, the rest are too few for a record or a mark.
+    watched: u32,
+    gauge: &'a mut Gauge,
+    tally: &'a mut Tally,
 }
 
-/// Why a packet has not left.
-#[derive(PartialEq)]
-enum Stop {
-    Through,
-    NotCalm,
-}
-
-/// Takes an output's `data` and `control` packets, and sends what begins to leave. It leaves those from the first that is not calm on.
-#[inline(never)]
+/// Takes an output's `data` and `control` packets, and sends what begins to leave. It leaves those from the first that is not calm on,
+/// and says whether there is none.
+#[inline(always)]
 pub fn run<'p>(
     (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
     [data, control]: &mut [Packets<'p>; 2],
-    terms: &mut Terms<'p>,
+    (terms, tally): (&Terms<'p>, &mut Tally),
     send: impl Send,
 ) -> bool {
     let at_most = port.waiting + data.len() as u32 * terms.usual.full.bytes;
-    let (free_at, waiting, quiet) =
-        (port.free_at, port.waiting, terms.limits.marking.least().min(terms.tally.known));
-    let (left, seen, booked, limit, is_counting) = (0, 0, 0, Time::ZERO, waiting > 0);
-    let mut it = Stretch {
-        port,
-        terms,
-        data,
-        control,
-        send,
-        free_at,
-        left,
-        seen,
-        booked,
-        limit,
-        waiting,
-        at_most,
-        quiet,
-        is_counting,
-    };
-    it.look_at_control();
-    let stop = it.send_all(queue, totals).err();
-    let is_calm = stop != Some(Stop::NotCalm);
-    let taken = if is_calm {
-        data.len()
-    } else {
-        (it.left..data.len()).find(|&nth| control.precedes(it.booked, data, nth)).unwrap_or(data.len())
-    };
-    if it.left < taken {
-        it.keep(taken, queue, totals);
+    let watched = at_most.saturating_sub(terms.limits.marking.least().min(tally.known));
+    // Whether data has waited during all of the port's run of control packets.
+    let (gauge, mut is_counting) = (&mut Gauge { seen: 0, come: port.waiting }, port.waiting > 0);
+    let mut it = Stretch { port, terms, data, send, left: 0, gone: 0, watched, gauge, tally };
+    let (mut booked, mut taken) = (0, data.len());
+    loop {
+        let (limit, rank) = (control.time_of(booked).unwrap_or(terms.through), control.rank_of(booked));
+        if at_most > 0 && it.port.free_at <= limit {
+            it.send_data((queue, totals), limit, |nth| data.rank_of(nth) < rank);
+        }
+        let Some((time, _, header)) = control.get(booked) else { break };
+        let data_waits = (queue.bytes() > 0) | (data.rank_of(it.left) < rank);
+        it.port.control_run = select_unpredictable(data_waits & !is_counting, 0, it.port.control_run);
+        is_counting = data_waits;
+        if !it.book(header, time, data_waits) {
+            cold_path();
+            taken = (it.left..data.len()).find(|&nth| rank < data.rank_of(nth)).unwrap_or(data.len());
+            break;
+        }
+        booked += 1;
     }
-    let Stretch { port, terms, free_at, booked, at_most: rest, .. } = it;
-    (port.free_at, port.waiting, port.backlogged) =
-        (free_at, queue.bytes(), u8::from(queue.bytes() > 0) << terms.class);
-    port.bytes_sent += u64::from(at_most - rest) + booked as u64 * u64::from(terms.usual.ack.bytes);
+    let Stretch { port, left, gone, gauge, tally, .. } = it;
+    if left < taken {
+        port.control_run = select_unpredictable(!is_counting & (queue.bytes() == 0), 0, port.control_run);
+        if gone < watched {
+            gauge.follow(data, [left, taken], Time::MAX, gone, (terms, tally));
+        }
+        let kept = data.iter().take(taken).skip(left).map(|(_, input, header)| Frame::read(input, header));
+        queue.extend(kept, totals, terms.header);
+    }
+    (port.waiting, port.backlogged) = (queue.bytes(), u8::from(queue.bytes() > 0) << terms.class);
+    port.bytes_sent += u64::from(gone) + booked as u64 * u64::from(terms.usual.ack.bytes);
     data.skip_first(taken);
     control.skip_first(booked);
-    is_calm
+    control.is_empty()
 }
 
 impl<S: Send> Stretch<'_, '_, S> {
+    /// Sends the data that begins to leave by the time `limit`, at which the link is free. Of the new packets it sends only
+    /// those that `have_come` by then.
     #[inline(always)]
-    fn send_all(&mut self, queue: &mut Queue, totals: &mut Totals) -> Result<(), Stop> {
-        while queue.bytes() > 0 {
-            let bytes = self.depart(queue.first().header_bytes(), None)?;
-            queue.pop(bytes, totals);
-            self.waiting = self.waiting.wrapping_sub(bytes);
+    fn send_data(
+        &mut self,
+        (queue, totals): (&mut Queue, &mut Totals),
+        limit: Time,
+        have_come: impl Fn(usize) -> bool,
+    ) {
+        let (mut free_at, mut last_bytes) = (self.port.free_at, 0);
+        if queue.bytes() > 0 {
+            let (mut count, before) = (0, self.gone);
+            for frame in queue.iter() {
+                (free_at, last_bytes) = self.depart(frame.header_bytes(), free_at);
+                count += 1;
+                if free_at > limit {
+                    break;
+                }
+            }
+            queue.pop_some(count, self.gone - before, totals);
         }
-        while let Some((time, _, header)) = self.data.get(self.left) {
-            let bytes = self.depart(header, Some(time))?;
+        while free_at <= limit
+            && let Some((time, _, header)) = self.data.get(self.left)
+            && have_come(self.left)
+        {
+            (free_at, last_bytes) = self.depart(header, free_at.max(time));
             self.left += 1;
-            // One that has not been seen has found the link free, or else nothing more need be seen.
-            self.waiting = self.waiting.saturating_sub(bytes);
-            self.seen = self.seen.max(self.left);
         }
-        while self.booked < self.control.len() {
-            self.book(false)?;
-        }
-        Ok(())
-    }
-
-    /// Sends the first data packet, which comes at this `time` unless it is in the queue, and returns its size.
-    #[inline(always)]
-    fn depart(&mut self, header: &Header, time: Option<Time>) -> Result<u32, Stop> {
-        let start = loop {
-            let start = time.map_or(self.free_at, |time| self.free_at.max(time));
-            if start < self.limit {
-                break start;
-            } else if self.booked == self.control.len() {
-                return Err(Stop::Through);
-            }
-            let next = self.limit;
-            let has_come = time.is_none_or(|time| {
-                time < next || time == next && !self.control.precedes(self.booked, self.data, self.left)
-            });
-            if has_come && start == next {
-                break start;
-            }
-            self.book(has_come)?;
-        };
-        let Terms { usual, network, limits, .. } = *self.terms;
-        let mut is_marked = false;
-        if self.at_most > self.quiet {
-            self.see_before(start);
-            is_marked = limits.marking.marks(self.waiting, || self.port.random(Draw::Mark, start.0, network));
-            if is_marked {
-                self.terms.tally.marked += 1;
-            }
-        }
-        let bytes = Frame::read(0, header).payload() + network.transport.header;
-        let transit = self.port.transit(bytes, &usual.full, network);
-        (self.send)(header, is_marked, start, transit.flight);
-        (self.free_at, self.at_most) = (Time(start.0 + transit.length.0), self.at_most - bytes);
-        self.port.note_data(bytes, self.terms.class);
-        (self.port.data_gone_at, self.port.control_run) = (self.free_at, 0);
-        Ok(bytes)
-    }
-
-    /// Counts the data that comes before some time, and finds the link busy.
-    #[inline(always)]
-    fn see_before(&mut self, end: Time) {
-        while self.data.time_of(self.seen).is_some_and(|time| time < end) {
-            self.see_next();
+        if last_bytes > 0 {
+            self.port.note_data(last_bytes, self.terms.class);
+            (self.port.free_at, self.port.data_gone_at, self.port.control_run) = (free_at, free_at, 0);
         }
     }
 
+    /// Sends a data packet from `start` on, and returns when it will have left, and its size.
     #[inline(always)]
-    fn see_next(&mut self) {
-        let Some((time, _, header)) = self.data.get(self.seen) else { return };
-        (self.seen, self.waiting) = (
-            self.seen + 1,
-            self.waiting + Frame::read(0, header).payload() + self.terms.network.transport.header,
-        );
-        if self.waiting > self.terms.tally.known {
+    fn depart(&mut self, header: &Header, start: Time) -> (Time, u32) {
+        let (mut is_marked, terms) = (false, self.terms);
+        if self.gone < self.watched {
             cold_path();
-            let Terms { tally, through, .. } = self.terms;
-            let peak = &mut tally.peaks[usize::from(time > tally.interval)];
-            *peak = self.waiting.max(*peak);
-            tally.known = if *through <= tally.interval { self.waiting } else { 0 };
+            is_marked =
+                self.gauge.marks((self.data, self.left), start, self.gone, self.port, (terms, self.tally));
         }
+        let bytes = Frame::read(0, header).payload() + terms.header;
+        let transit = self.port.transit(bytes, &terms.usual.full, terms.network);
+        (self.send)(header, is_marked, start, transit.flight);
+        self.gone += bytes;
+        (Time(start.0 + transit.length.0), bytes)
     }
 
-    /// Sends the next control packet, at a time when data waits or does not.
+    /// Sends a control packet that comes at a `time` when data waits or does not, unless it ends the stretch.
     #[inline(always)]
-    fn book(&mut self, data_waits: bool) -> Result<(), Stop> {
-        let (time, _, header) = self.control.get(self.booked).ok_or(Stop::Through)?;
-        let (Terms { usual, network, limits, .. }, port) = (&*self.terms, &mut *self.port);
-        if data_waits && !self.is_counting {
-            port.control_run = 0;
-        }
-        self.is_counting = data_waits;
+    fn book(&mut self, header: &Header, time: Time, data_waits: bool) -> bool {
+        let (Terms { usual, network, limits, .. }, port) = (self.terms, &mut *self.port);
         let weight = network.ethernet().switch.control_weight;
-        if data_waits
-            && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, network.transport.header)
-            || self.free_at.saturating_sub(port.data_gone_at.max(time)) >= limits.control_backlog
+        if data_waits && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, self.terms.header)
+            || port.control_backlog(time) >= limits.control_backlog
             || Frame::read(0, header).kind() == Kind::Trimmed
         {
-            cold_path();
-            return Err(Stop::NotCalm);
+            return false;
         }
-        let start = self.free_at.max(time);
+        let start = port.free_at.max(time);
         (self.send)(header, false, start, usual.ack.flight);
-        (self.free_at, port.control_run) =
+        (port.free_at, port.control_run) =
             (Time(start.0 + usual.ack.length.0), port.control_run.saturating_add(1));
-        self.booked += 1;
-        self.look_at_control();
-        Ok(())
+        true
+    }
+}
+
+impl Gauge {
+    /// Whether to mark the packet that begins to leave at `start`, after so many of the `data` have `left` and so many bytes are `gone`.
+    #[inline(never)]
+    fn marks(
+        &mut self,
+        (data, left): (&Packets, usize),
+        start: Time,
+        gone: u32,
+        port: &Port,
+        (terms, tally): (&Terms, &mut Tally),
+    ) -> bool {
+        self.follow(data, [left, data.len()], start, gone, (terms, tally));
+        let is_marked =
+            terms.limits.marking.marks(self.come - gone, || port.random(Draw::Mark, start.0, terms.network));
+        tally.marked += u32::from(is_marked);
+        is_marked
     }
 
+    /// Counts those of the `data` up to the `end` that come `before` some time, and find the link busy.
     #[inline(always)]
-    fn look_at_control(&mut self) {
-        self.limit = self.control.time_of(self.booked).unwrap_or(Time(self.terms.through.0 + 1));
-    }
-
-    /// Puts the data that has not left, up to the `end`, in the queue.
-    #[inline(always)]
-    fn keep(&mut self, end: usize, queue: &mut Queue, totals: &mut Totals) {
-        if !self.is_counting && queue.bytes() == 0 {
-            self.port.control_run = 0;
+    fn follow(
+        &mut self,
+        data: &Packets,
+        [left, end]: [usize; 2],
+        before: Time,
+        gone: u32,
+        (terms, tally): (&Terms, &mut Tally),
+    ) {
+        // One that has left unseen has found the link free, so all that had come has gone.
+        if self.seen < left {
+            (self.seen, self.come) = (left, gone);
         }
-        while self.at_most > self.quiet && self.seen < end {
-            self.see_next();
-        }
-        for (_, input, header) in (self.left..end).filter_map(|nth| self.data.get(nth)) {
-            let frame = Frame::read(input, header);
-            queue.push(&frame, frame.payload() + self.terms.network.transport.header, totals);
+        while self.seen < end
+            && let Some((time, _, header)) = data.get(self.seen).filter(|&(time, ..)| time < before)
+        {
+            (self.seen, self.come) =
+                (self.seen + 1, self.come + Frame::read(0, header).payload() + terms.header);
+            if self.come - gone > tally.known {
+                cold_path();
+                let peak = &mut tally.peaks[usize::from(time > tally.interval)];
+                *peak = (self.come - gone).max(*peak);
+                tally.known = if terms.through <= tally.interval { self.come - gone } else { 0 };
+            }
         }
     }
 }

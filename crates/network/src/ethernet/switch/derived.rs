@@ -23,6 +23,12 @@ impl Derived {
         self.agenda.get_or_insert_with(|| Agenda::of(ports))
     }
 
+    /// The agenda's [bits](Agenda::words), as far as they have been worked out.
+    #[inline(always)]
+    pub fn listed(&self) -> &[u64] {
+        self.agenda.as_ref().map_or(&[], Agenda::words)
+    }
+
     /// For a frame that is taken in the order of time.
     #[inline(always)]
     pub fn note(&mut self, frame: &Frame) {

@@ -247,13 +247,8 @@ impl Output<'_> {
     }
 }
 
-/// The earlier of the first of each.
+/// The earlier of the first of each of a lane's tracks.
 #[inline(always)]
 pub fn take_first<'a>([one, other]: &mut [Packets<'a>; 2]) -> Option<Packet<'a>> {
-    let times = [&*one, &*other].map(|packets| packets.peek_time().unwrap_or(Time::MAX));
-    if times[0] < times[1] || times[0] == times[1] && one.precedes(0, other, 0) {
-        one.next()
-    } else {
-        other.next()
-    }
+    if one.rank_of(0) < other.rank_of(0) { one.next() } else { other.next() }
 }

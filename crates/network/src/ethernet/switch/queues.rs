@@ -60,10 +60,11 @@ impl Queues {
         warpsim_model::touch(&self.queues);
     }
 
-    /// The same, without waiting for them.
+    /// The same for the first so many `outputs`, without waiting for them.
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.queues.iter().step_by(64 / size_of::<Queue>()).for_each(|queue| prefetch_at(queue));
+    pub fn prefetch(&self, outputs: usize) {
+        let (start, bytes) = (self.queues.as_ptr(), outputs * self.classes as usize * size_of::<Queue>());
+        (0..bytes + 63).step_by(64).for_each(|offset| prefetch_at(start.wrapping_byte_add(offset)));
     }
 
     /// Each packet, with the output that it waits for.
@@ -86,6 +87,28 @@ impl Queue {
         self.bytes += bytes;
         totals.bytes += u64::from(bytes);
         self.frames.push(frame);
+    }
+
+    /// Adds some packets, each of which has a `header` of so many bytes.
+    #[inline(always)]
+    pub fn extend(&mut self, frames: impl ExactSizeIterator<Item = Frame>, totals: &mut Totals, header: u32) {
+        let mut bytes = 0;
+        self.frames.extend(frames.inspect(|frame| bytes += frame.payload() + header));
+        self.bytes += bytes;
+        totals.bytes += u64::from(bytes);
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = &Frame> {
+        self.frames.iter()
+    }
+
+    /// Removes the first so many packets, which have so many `bytes` together.
+    #[inline(always)]
+    pub fn pop_some(&mut self, count: u32, bytes: u32, totals: &mut Totals) {
+        self.frames.remove_some(count);
+        self.bytes -= bytes;
+        totals.bytes -= u64::from(bytes);
     }
 
     /// Of a queue that has a packet.

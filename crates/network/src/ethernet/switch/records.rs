@@ -1,7 +1,7 @@
 //! What a switch notes for the results.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time, prefetch_at};
+use warpsim_model::{Portable, Time};
 
 use crate::Network;
 use crate::ethernet::Context;
@@ -42,12 +42,6 @@ impl Records {
         let (lower, others) = self.sent[port.index()].split_at_mut(class.into());
         others[0] = others[0].wrapping_add(bytes);
         lower.iter().copied().fold(0, u32::wrapping_add)
-    }
-
-    /// Prefetches a port's count of marks.
-    #[inline(always)]
-    pub fn prefetch(&self, port: PortId) {
-        self.counters.get(port.index()).inspect(|counters| prefetch_at(&counters.marked));
     }
 
     /// The last time of the interval that holds this `time`.

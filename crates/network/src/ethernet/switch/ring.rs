@@ -49,6 +49,14 @@ impl Ring {
         self.head = self.head.wrapping_add(1);
     }
 
+    /// Removes the first so many. An empty ring begins again at the start of its room, so short queues keep to a few cache lines.
+    #[inline(always)]
+    pub fn remove_some(&mut self, count: u32) {
+        let head = self.head.wrapping_add(count);
+        (self.head, self.tail) =
+            std::hint::select_unpredictable(head == self.tail, (0, 0), (head, self.tail));
+    }
+
     pub fn remove_last(&mut self) {
         self.tail = self.tail.wrapping_sub(1);
     }
@@ -56,33 +64,47 @@ impl Ring {
     #[inline(always)]
     pub fn push(&mut self, frame: &Frame) {
         if self.len() as usize == self.room.len() {
-            self.refit();
+            self.refit(1);
         }
         self.room[self.place(self.tail)] = *frame;
         self.tail = self.tail.wrapping_add(1);
     }
 
+    #[inline(always)]
+    pub fn extend(&mut self, frames: impl ExactSizeIterator<Item = Frame>) {
+        if self.len() as usize + frames.len() > self.room.len() {
+            self.refit(frames.len());
+        }
+        let (mask, mut tail, room) = (self.room.len().wrapping_sub(1), self.tail, &mut self.room[..]);
+        for frame in frames {
+            (room[tail as usize & mask], tail) = (frame, tail.wrapping_add(1));
+        }
+        self.tail = tail;
+    }
+
+    #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Frame> {
-        (0..self.len()).map(|nth| &self.room[self.place(self.head.wrapping_add(nth))])
+        let (room, head) = (&self.room[..], self.head as usize);
+        (head..head + self.len() as usize).map(move |number| &room[number & room.len().wrapping_sub(1)])
     }
 
     /// Gives back memory if at most an eighth is in use.
     #[inline(always)]
     pub fn release_spare(&mut self) {
         if self.room.len() > SPARE_ROOM + 8 * self.len() as usize {
-            self.refit();
+            self.refit(1);
         }
     }
 
     #[cold]
     #[inline(never)]
-    fn refit(&mut self) {
-        *self = Self::with_room(self.iter().copied());
+    fn refit(&mut self, more: usize) {
+        *self = Self::with_room(self.iter().copied(), more);
     }
 
-    /// It has room for one more at least.
-    fn with_room(frames: impl ExactSizeIterator<Item = Frame>) -> Self {
-        let (count, room) = (frames.len(), LEAST_ROOM.max((frames.len() + 1).next_power_of_two()));
+    /// It has room for so many `more` at least.
+    fn with_room(frames: impl ExactSizeIterator<Item = Frame>, more: usize) -> Self {
+        let (count, room) = (frames.len(), LEAST_ROOM.max((frames.len() + more).next_power_of_two()));
         let room = frames.chain(std::iter::repeat_n(Frame::new_zeroed(), room - count)).collect();
         Self { room, head: 0, tail: count as u32 }
     }
@@ -91,10 +113,9 @@ impl Ring {
     #[inline(always)]
     pub fn prefetch(&self) {
         let (start, mask) = (self.room.as_ptr(), self.room.len().wrapping_sub(1));
-        // Half of them are taken from further on, since the room may wrap round.
-        for number in [self.head, self.head.wrapping_add(4), self.tail, self.tail.wrapping_add(4)] {
+        for number in [self.head, self.tail] {
             let frame = start.wrapping_add(number as usize & mask);
-            [0, 64, 128].into_iter().for_each(|offset| prefetch_at(frame.wrapping_byte_add(offset)));
+            [0, 64, 128, 192].into_iter().for_each(|offset| prefetch_at(frame.wrapping_byte_add(offset)));
         }
     }
 }
@@ -113,6 +134,6 @@ impl Serialize for Ring {
 impl<'de> Deserialize<'de> for Ring {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let frames: Vec<Frame> = in_bulk::deserialize(deserializer)?;
-        Ok(if frames.is_empty() { Self::default() } else { Self::with_room(frames.into_iter()) })
+        Ok(if frames.is_empty() { Self::default() } else { Self::with_room(frames.into_iter(), 1) })
     }
 }

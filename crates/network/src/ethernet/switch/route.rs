@@ -18,15 +18,19 @@ impl Switch {
     /// a hash picks it, and at a slice, for which its sender has.
     #[inline(always)]
     pub(super) fn plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
-        self.output_by_fields(|| *frame, network)
+        match self.input_bits {
+            Some(bits) => Some(Slicing::split(frame.input, bits.into())[0]),
+            None => self.output_by_destination(|| *frame, network),
+        }
     }
 
-    /// The same, and reads each of the `frame`'s fields only where it is needed.
+    /// The same at a switch that is no slice. It reads each of the `frame`'s fields only where it is needed.
     #[inline(always)]
-    pub(super) fn output_by_fields(&self, frame: impl Fn() -> Frame, network: &Network) -> Option<PortId> {
-        if let Some(bits) = self.input_bits {
-            return Some(Slicing::split(frame().input, bits.into())[0]);
-        }
+    pub(super) fn output_by_destination(
+        &self,
+        frame: impl Fn() -> Frame,
+        network: &Network,
+    ) -> Option<PortId> {
         let (leaf, place) = network.placement.home(frame().destination());
         if leaf == self.twin {
             return Some(PortId(self.first_endpoint_port + place as u16));
