@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use warpsim_network::CreditModel;
+use warpsim_net_credit::CreditModel;
 use warpsim_runtime::Simulation;
 
 /// The model, with all that can run it.

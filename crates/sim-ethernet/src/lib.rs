@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use warpsim_network::EthernetModel;
+use warpsim_net_ethernet::EthernetModel;
 use warpsim_runtime::Simulation;
 
 /// The model, with all that can run it.

@@ -3,9 +3,11 @@
 //! The constants were fitted to the peak resident memory of sequential runs; see `journal/memory.md`.
 
 use warpsim_model::{Bytes, Time};
+use warpsim_net_design::round_trip;
+use warpsim_net_figures::event_estimate;
+use warpsim_net_workload::traffic::Volume;
 
-use crate::traffic::Volume;
-use crate::{Network, design::event_estimate, design::round_trip};
+use warpsim_net_design::Network;
 
 /// A port and a node with nothing to do, with their rows in the tables.
 const PORT_BYTES: f64 = 270.0;

@@ -1,59 +1,51 @@
 //! From a scenario to a [`Network`], and how large that is.
 
-pub(crate) mod event_estimate;
-pub(crate) mod footprint;
-pub(crate) mod idle_latency;
-pub(crate) mod inventory;
-pub(crate) mod round_trip;
+mod entries;
+mod footprint;
+mod nics;
 #[cfg(test)]
 mod tests;
-pub(crate) mod time_scales;
-
-pub(crate) use warpsim_net_topology::shortest_path;
-
-use std::cell::RefCell;
 
 use schemars::Schema;
 use serde_json::{Value, json};
 use warpsim_model::{
     Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Summary, Time, Warning, schema_of,
 };
+use warpsim_net_base::link::{BANDWIDTHS, Links, Tier};
+use warpsim_net_base::priority::Priorities;
+use warpsim_net_base::scenario::keys::Keys;
+use warpsim_net_design::circuits::Circuits;
+use warpsim_net_design::congestion;
+use warpsim_net_design::contention::Contention;
+use warpsim_net_design::cost::PriceList;
+use warpsim_net_design::deadlock_verdict::Deadlock;
+use warpsim_net_design::faults::Faults;
+use warpsim_net_design::forest::Forest;
+use warpsim_net_design::path::Way;
+use warpsim_net_design::probe::Probe;
+use warpsim_net_design::recording::Recording;
+use warpsim_net_design::round_trip;
+use warpsim_net_design::router::timings::Timings;
+use warpsim_net_design::router::{Hello, RouterDesign};
+use warpsim_net_design::scenario::kinds::Kinds;
+use warpsim_net_design::scenario::{FaultKind, Queueing, RouterKind, Scenario};
+use warpsim_net_design::transit::Transits;
+use warpsim_net_design::transport::Transport;
+use warpsim_net_design::transports::{self, TransportProtocol};
+use warpsim_net_design::wire::frame::Frame;
+use warpsim_net_ethernet::slices;
+use warpsim_net_figures::inventory::{Inventory, describe_cost};
+use warpsim_net_figures::summary;
+use warpsim_net_topology::layout::names::Names;
+use warpsim_net_topology::layout::placement::Placement;
+use warpsim_net_topology::layout::servers::Servers;
+use warpsim_net_topology::routing::{self, ChannelKeys, Detours, Routing};
+use warpsim_net_topology::topology::slicing::Slicing;
+use warpsim_net_topology::topology::{self, PlaneKeys, Planes};
+use warpsim_net_workload::traffic::{EntryKeys, Volume};
 
-use crate::credits::priority::Priorities;
-use crate::deadlock::Deadlock;
-use crate::design::footprint::Footprint;
-use crate::design::inventory::{Inventory, describe_cost};
-use crate::endpoint::transport::Transport;
-use crate::ethernet::frame::Frame;
-use crate::ethernet::nic::design::NicDesign;
-use crate::ethernet::path::Way;
-use crate::ethernet::slices;
-use crate::ethernet::transit::Transits;
-use crate::ids::EntryId;
-use crate::layout::names::Names;
-use crate::layout::placement::Placement;
-use crate::layout::servers::Servers;
-use crate::link_layer::circuits::Circuits;
-use crate::link_layer::faults::Faults;
-use crate::link_layer::link::{BANDWIDTHS, Links, Tier};
-use crate::probe::design::Probe;
-use crate::reduction::{Forest, Group};
-use crate::report::cost::PriceList;
-use crate::report::{Recording, summary};
-use crate::router::design::{Hello, RouterDesign};
-use crate::router::marking::RouterMarking;
-use crate::router::timings::Timings;
-use crate::routing::{ChannelKeys, Detours, Routing};
-use crate::scale_up::Contention;
-use crate::scenario::keys::Keys;
-use crate::scenario::kinds::Kinds;
-use crate::scenario::{FaultKind, Queueing, RouterKind};
-use crate::topology::lattice::LatticeKeys;
-use crate::topology::slicing::Slicing;
-use crate::topology::{PlaneKeys, Planes};
-use crate::traffic::{EntryKeys, Fabric, Volume};
-use crate::transports::TransportProtocol;
-use crate::{Network, Scenario, congestion, ethernet, routing, topology, traffic, transports};
+use self::footprint::Footprint;
+use crate::Network;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -61,7 +53,7 @@ impl FromScenario for Network {
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
+        let is_ethernet = warpsim_net_design::ethernet::Fabric::is_wanted(&given)?;
         let protocol = transports::of(given.transport.kind);
         let mut transport = Transport::new(&given.transport, has_telemetry(&given, protocol)?)?;
         transport.forgets_transmissions =
@@ -148,7 +140,7 @@ impl FromScenario for Network {
             virtual_channels: given.router.virtual_channels,
             has_detours: given.hello.is_some() || !given.circuits.is_empty(),
         };
-        let mut network = Self {
+        let mut network = warpsim_net_design::Network {
             seed: given.seed,
             routing: Routing::new(
                 given.seed,
@@ -210,11 +202,11 @@ impl FromScenario for Network {
             );
         }
         network.routing.detours.is_forgetful = inputs.is_for_witness();
-        let reducing = network.add_traffic(&given, inputs)?;
+        let reducing = entries::add_traffic(&mut network, &given, inputs)?;
         network.contention =
             Contention::new(&network.servers, &network.traffic, &network.traffic_scopes, &network.classes);
         if let Some(protocol) = protocol {
-            network.add_nics(&given, protocol, inputs)?;
+            nics::add_nics(&mut network, &given, protocol, inputs)?;
         }
         let (parts, nic) = (network.parts(), network.nic.as_ref());
         let max_retries = nic.map_or(parts.transport.max_retries, |nic| nic.max_retries.into());
@@ -231,13 +223,13 @@ impl FromScenario for Network {
         let changes = network.link_changes();
         network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names, &changes);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
-        network.traffic_often_reacts = often_reacts(&network.traffic);
+        network.traffic_often_reacts = entries::often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
         }
         network.judge_deadlock(inputs);
         network.expectations = summary::expectations(&given.expect, &network)?;
-        Ok(network)
+        Ok(Self(network))
     }
 
     fn check_form(given: &Scenario) -> Result<(), Malformed> {
@@ -301,8 +293,7 @@ impl FromScenario for Network {
     }
 
     fn warnings(&self) -> Vec<Warning> {
-        let of_traffic = self.traffic.iter().flat_map(|pattern| pattern.warnings());
-        self.topology.unused_ports().into_iter().chain(of_traffic).collect()
+        self.0.warnings()
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {
@@ -340,95 +331,7 @@ fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
 }
 
 impl Network {
-    /// Adds the design of NICs that have connections, and what switches or routers do for those.
-    fn add_nics(
-        &mut self,
-        given: &Scenario,
-        protocol: &dyn TransportProtocol,
-        inputs: &mut dyn Inputs,
-    ) -> Result<(), Invalid> {
-        if self.router.is_wormhole {
-            let problem = "this transport can't run under wormhole switching";
-            return Err(Invalid::new(
-                "transport.kind",
-                problem,
-                "use \"reliable\", or buffers that hold a packet and no `router.flit`",
-            ));
-        }
-        let mut nic = NicDesign::new(given, protocol, self.parts(), inputs)?;
-        if given.router.kind == RouterKind::Ethernet {
-            let fabric = ethernet::design::Fabric::new(given, &mut nic, self.parts(), inputs)?;
-            self.transits = Transits::new(fabric.switch.cuts_through, nic.ack_bytes, self.parts());
-            self.ethernet = Some(fabric);
-        } else {
-            self.marking = RouterMarking::new(self.parts())?.map(Box::new);
-        }
-        ethernet::nic::mismatches::warn(given, &nic, self.parts(), inputs);
-        self.transport.retransmit_after = nic.longest_timeout(self.parts());
-        self.transport.window = nic.window.0;
-        self.nic = Some(nic);
-        Ok(())
-    }
-
-    /// It returns the groups that reduce in the network.
-    fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<Vec<Group>, Invalid> {
-        let reducing = RefCell::default();
-        let paths = Vec::from_iter((0..given.traffic.len()).map(|number| format!("traffic.{number}")));
-        let kinds = given.traffic.iter().zip(&paths);
-        let kinds = kinds.map(|(entry, path)| Kinds::installed().patterns.select(entry, Keys(path)));
-        let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
-        let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
-        let numbering = &self.placement.numbering;
-        let serving =
-            kinds.iter().enumerate().filter(|(_, (kind, _))| ["rpc", "inference"].contains(&kind.name));
-        let servers = serving.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
-        let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
-        let (entries, mut pool) =
-            traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
-        let (topology, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
-        let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
-        let (mut has_job, mut needs_flops) = (false, false);
-        for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
-            let fabric = Fabric {
-                topology: &*self.topology,
-                placement: &self.placement,
-                pool: &pool,
-                reducing: (EntryId(self.traffic.len() as u16), &reducing),
-                links: &self.links,
-                bandwidth: self.injection_bandwidth,
-                servers: &self.servers,
-                host: &self.host,
-                lattice: lattice.as_deref(),
-                kind: topology.name,
-                mtu: self.transport.mtu,
-                header: self.transport.header,
-                acknowledges: self.transport.reliable,
-                has_connections: transports::of(given.transport.kind).is_some(),
-            };
-            self.traffic_names.push(entry.name.clone());
-            let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
-            let pattern = (kind.build)(&keys, &mut blueprint)?;
-            blueprint.check_shared_endpoints()?;
-            blueprint.check_after(pattern.sequencing(), |earlier| self.traffic[earlier].sequencing())?;
-            self.traffic.push(pattern);
-            has_job |= blueprint.is_job.get();
-            needs_flops |= blueprint.needs_flops;
-            let scope = blueprint.scope;
-            scope.selections.iter().for_each(|members| pool.take(members));
-            self.traffic_scopes.push(scope);
-        }
-        given.host.ignore_unused(has_job, needs_flops, inputs);
-        Ok(reducing.into_inner())
-    }
-
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }
-}
-
-/// Whether at least one packet in 32 ends a message that a pattern reacts to.
-fn often_reacts(traffic: &[Box<dyn crate::traffic::AnyPattern>]) -> bool {
-    let reactions =
-        traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
-    32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }

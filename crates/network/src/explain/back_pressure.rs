@@ -8,14 +8,14 @@ use std::slice::from_ref;
 
 use foldhash::HashMap;
 use warpsim_model::{Bytes, LpId, Time, touch};
+use warpsim_net_base::ids::{Channel, PortId};
+use warpsim_net_base::link::LinkKind;
+use warpsim_net_design::scenario::Queueing;
+use warpsim_net_topology::layout::placement::Node;
 
 use super::crossing::{BufferId, Crossing, Owner, Wiring};
 use super::root::{LinkId, Reason, Root};
-use crate::Network;
-use crate::ids::{Channel, PortId};
-use crate::layout::placement::Node;
-use crate::link_layer::link::LinkKind;
-use crate::scenario::Queueing;
+use warpsim_net_design::Network;
 
 /// A link still counts as full if it idles for one part in so many of the time, and never for longer than so many
 /// packets take.

@@ -3,10 +3,10 @@
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use warpsim_model::Time;
+use warpsim_net_base::ids::EntryId;
 
 use super::crossing::Hop;
 use super::root::{LinkId, Root};
-use crate::ids::EntryId;
 
 /// Any link has a queue now and then. It is in trouble while more than so many packets wait for it, on average.
 const USUAL_QUEUE: u64 = 2;

@@ -1,16 +1,16 @@
 //! Reading from a packet's arrival which link it crossed, and when. It undoes what the two kinds of port do.
 
 use warpsim_model::{LpId, Time};
+use warpsim_net_base::ids::{Channel, EndpointId, PortId};
+use warpsim_net_base::link::LinkKind;
+use warpsim_net_design::wire::event::Event;
+use warpsim_net_device::cargo::{Cargo, Carrier};
+use warpsim_net_figures::bottleneck::LinkName;
+use warpsim_net_topology::layout::placement::Node;
+use warpsim_net_workload::reduction::TreeId;
 
 use super::root::{LinkId, Reason, Root};
-use crate::Network;
-use crate::event::Event;
-use crate::fabric::{Cargo, Carrier};
-use crate::ids::{Channel, EndpointId, PortId};
-use crate::layout::placement::Node;
-use crate::link_layer::link::LinkKind;
-use crate::reduction::TreeId;
-use crate::report::bottleneck::LinkName;
+use warpsim_net_design::Network;
 
 /// The buffer at the far end of a link. Only those of flits are told apart by their channels.
 pub type BufferId = (LinkId, Channel);
@@ -58,11 +58,9 @@ impl Wiring {
     }
 }
 
-impl Cargo {
-    #[inline]
-    pub(super) fn of(event: &Event<impl Carrier>, network: &Network) -> Option<Self> {
-        if let Event::Arrival(packet) = event { Some(packet.cargo(network)) } else { None }
-    }
+#[inline]
+pub fn cargo_of(event: &Event<impl Carrier>, network: &Network) -> Option<Cargo> {
+    if let Event::Arrival(packet) = event { Some(packet.cargo(network)) } else { None }
 }
 
 /// A packet's time on a link.

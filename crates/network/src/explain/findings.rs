@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 
 use serde::Serialize;
 use warpsim_model::Time;
+use warpsim_net_base::ids::EndpointId;
+use warpsim_net_base::link::Tier;
+use warpsim_net_topology::layout::placement::Node;
 
 use super::crossing::Wiring;
 use super::flight::{Held, Journey};
 use super::root::{LinkId, Reason, Root};
 use super::tracer::Tracer;
-use crate::ids::EndpointId;
-use crate::layout::placement::Node;
-use crate::link_layer::link::Tier;
 
 /// So many causes are listed at most, and none that is so many times smaller than the worst.
 const MOST_CAUSES: usize = 10;

@@ -3,13 +3,13 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::Time;
+use warpsim_net_base::ids::{EndpointId, EntryId};
+use warpsim_net_design::wire::event::Manifest;
+use warpsim_net_figures::traced::Transmission;
 
 use super::blame::Evidence;
 use super::crossing::Hop;
 use super::root::{LinkId, Root};
-use crate::event::Manifest;
-use crate::ids::{EndpointId, EntryId};
-use crate::report::Transmission;
 
 pub struct Flight {
     pub packet: Transmission,

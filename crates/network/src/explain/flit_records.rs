@@ -6,10 +6,10 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::{LpId, Time};
+use warpsim_net_figures::traced::Transmission;
 
 use super::crossing::{BufferId, MessageId};
 use super::root::{LinkId, Root};
-use crate::report::Transmission;
 
 #[derive(Default)]
 pub struct Flits {

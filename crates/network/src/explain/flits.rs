@@ -4,14 +4,14 @@
 //! over when its last flit is, so its record goes with that one.
 
 use warpsim_model::{Bytes, LpId, Time};
+use warpsim_net_figures::traced::{SentFlit, Transmission};
+use warpsim_net_topology::layout::placement::Node;
 
 use super::blame::add;
 use super::crossing::{Crossing, Owner};
 use super::flit_records::Flit;
 use super::root::Root;
 use super::tracer::{News, Tracer};
-use crate::layout::placement::Node;
-use crate::report::{SentFlit, Transmission};
 
 impl Tracer<'_> {
     pub(super) fn on_flit(&mut self, here: LpId, sent: SentFlit) {

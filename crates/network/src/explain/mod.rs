@@ -17,5 +17,5 @@ mod text;
 mod tracer;
 mod trails;
 
-pub use findings::Findings;
-pub use tracer::{Note, Tracer};
+pub use self::findings::Findings;
+pub use self::tracer::{Note, Tracer};

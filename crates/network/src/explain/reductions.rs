@@ -1,9 +1,15 @@
-//! Following the packets that [switches reduce](crate::reduction).
+//! Following the packets that [switches reduce](warpsim_net_device::reduction).
 //!
 //! A switch sends a sum on when its last child's packet has come, so the sum goes on with that packet's trail. Each packet of a
 //! rank's result thus has the path that decided when it came: up from some rank, and down to this one.
 
 use warpsim_model::{Bytes, LpId, Time};
+use warpsim_net_design::wire::event::Manifest;
+use warpsim_net_design::wire::reduction::{PieceId, Signal};
+use warpsim_net_figures::observation::Observation;
+use warpsim_net_figures::traced::SentPiece;
+use warpsim_net_topology::layout::placement::Node;
+use warpsim_net_workload::reduction::{Contribution, TreeId};
 
 use super::blame::{Charge, Evidence};
 use super::crossing::{Hop, Owner};
@@ -11,10 +17,6 @@ use super::flight::{Held, Journey};
 use super::root::{Reason, Root};
 use super::tracer::{News, Tracer};
 use super::trails::{OpenReduction, Trail};
-use crate::event::Manifest;
-use crate::layout::placement::Node;
-use crate::reduction::{Contribution, PieceId, Signal, TreeId};
-use crate::report::{Observation, SentPiece};
 
 impl Tracer<'_> {
     /// Takes an event of a reduction, which may have completed a rank's `result`.

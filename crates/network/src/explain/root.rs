@@ -1,9 +1,9 @@
 //! What can be to blame for a wait or a loss.
 
 use warpsim_model::{LpId, Time};
+use warpsim_net_base::ids::PortId;
 
-use crate::Network;
-use crate::ids::PortId;
+use warpsim_net_design::Network;
 
 /// One direction of a link, by the LP and the port that send on it.
 pub type LinkId = (LpId, PortId);

@@ -3,9 +3,9 @@
 use std::fmt::{self, Display, Formatter};
 
 use warpsim_model::{Bytes, Time};
+use warpsim_net_base::rounding::roughly;
 
 use super::findings::{Cause, Culprit, Findings, Hop, Message, Outage};
-use crate::report::rounding::roughly;
 
 /// The JSON has more.
 const CAUSES_SHOWN: usize = 5;

@@ -9,21 +9,23 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, Time, touch};
+use warpsim_net_base::ids::{Channel, EndpointId, EntryId};
+use warpsim_net_design::idle_latency::{self, Stage};
+use warpsim_net_design::wire::any_packet::AnySignal;
+use warpsim_net_design::wire::event::{Announcement, Event, Manifest};
+use warpsim_net_design::wire::reduction::PieceId;
+use warpsim_net_device::cargo::{Cargo, Carrier};
+use warpsim_net_figures::observation::{DropSite, Observation};
+use warpsim_net_figures::traced::Transmission;
+use warpsim_net_topology::layout::placement::Node;
 
 use super::back_pressure::{Blocker, Links};
 use super::blame::{Accounts, Charge, Evidence};
-use super::crossing::{BufferId, Crossing, Hop, MessageId, Owner, departure};
+use super::crossing::{BufferId, Crossing, Hop, MessageId, Owner, cargo_of, departure};
 use super::flight::{Fate, Flight, Held, Journey, OpenMessage};
 use super::flit_records::{Flit, Flits};
 use super::root::{Reason, Root};
 use super::trails::{RankId, Reductions, Trail};
-use crate::design::idle_latency::{self, Stage};
-use crate::event::{Announcement, Event, Manifest};
-use crate::fabric::{AnySignal, Cargo, Carrier};
-use crate::ids::{Channel, EndpointId, EntryId};
-use crate::layout::placement::Node;
-use crate::reduction::PieceId;
-use crate::report::{DropSite, Observation, Transmission};
 use crate::{Network, with_model};
 
 /// Watches some consecutive LPs. It remembers only the links that they send on, the packets that are at them, the messages
@@ -114,7 +116,7 @@ impl<'a> Tracer<'a> {
         let Some(here) = event.map(|event| event.to).or_else(|| sends.first().map(sender)) else { return };
         if !network.router.is_wormhole {
             for sent in sends {
-                if let Some(cargo) = Cargo::of(&sent.event, network) {
+                if let Some(cargo) = cargo_of(&sent.event, network) {
                     self.on_send(here, &sent.map(drop), cargo);
                 }
             }
@@ -210,7 +212,7 @@ impl<'a> Tracer<'a> {
                 self.links.replay(here, far_end, took, self.network);
             }
         }
-        if let Some(packet) = Cargo::of(&event.event, self.network).and_then(|cargo| cargo.data)
+        if let Some(packet) = cargo_of(&event.event, self.network).and_then(|cargo| cargo.data)
             && let Node::Endpoint(destination) = self.node(here)
             && let Some(flight) = self.flights.remove(&packet)
         {
@@ -499,6 +501,7 @@ impl<'a> Tracer<'a> {
 }
 
 /// A message's traffic entry, and the size of its first packet on the wire.
-fn load_of(manifest: Manifest, Network { transport, .. }: &Network) -> (EntryId, u32) {
+fn load_of(manifest: Manifest, network: &Network) -> (EntryId, u32) {
+    let transport = &network.transport;
     (manifest.entry, transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32))
 }

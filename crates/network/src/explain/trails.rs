@@ -3,11 +3,12 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::{Bytes, LpId, Time};
+use warpsim_net_design::wire::reduction::PieceId;
+use warpsim_net_workload::reduction::TreeId;
 
 use super::blame::Evidence;
 use super::crossing::Hop;
 use super::root::Root;
-use crate::reduction::{PieceId, TreeId};
 
 #[derive(Default)]
 pub struct Reductions {

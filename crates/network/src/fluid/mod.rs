@@ -7,21 +7,22 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 use warpsim_model::{Bytes, FromScenario, Random, Time, Warning};
+use warpsim_net_base::host_costs::HostCosts;
+use warpsim_net_base::ids::{EndpointId, EntryId, PortId};
+use warpsim_net_base::link::{LinkKind, Links};
+use warpsim_net_design::congestion::Protocol;
+use warpsim_net_design::idle_latency::{self, Stage};
+use warpsim_net_device::host::start;
+use warpsim_net_device::out_of_band;
+use warpsim_net_figures::inventory::Inventory;
+use warpsim_net_topology::layout::placement::{Node, Placement};
+use warpsim_net_topology::layout::servers::Servers;
+use warpsim_net_topology::routing::Detours;
+use warpsim_net_topology::topology::Topology;
+use warpsim_net_workload::traffic::AnyPattern;
 
 pub use self::paths::{Spreading, Strand};
 use crate::Network;
-use crate::congestion::Protocol;
-use crate::design::idle_latency::{self, Stage};
-use crate::design::inventory::Inventory;
-use crate::endpoint::host_costs::HostCosts;
-use crate::endpoint::{out_of_band, start};
-use crate::ids::{EndpointId, EntryId, PortId};
-use crate::layout::placement::{Node, Placement};
-use crate::layout::servers::Servers;
-use crate::link_layer::link::{LinkKind, Links};
-use crate::routing::Detours;
-use crate::topology::Topology;
-use crate::traffic::AnyPattern;
 
 #[derive(Clone, Copy)]
 pub struct View<'a> {
@@ -113,7 +114,7 @@ impl<'a> View<'a> {
         idle_latency::along(stages, bytes, self.network)
     }
 
-    /// How long one endpoint takes to [tell](crate::traffic::Host::tell) another something, perhaps `ahead` of packets.
+    /// How long one endpoint takes to [tell](warpsim_net_workload::traffic::Host::tell) another something, perhaps `ahead` of packets.
     pub fn telling(&self, ends: [EndpointId; 2], ahead: bool) -> Time {
         out_of_band::telling(ends, ahead, self.network)
     }

@@ -1,16 +1,16 @@
 //! Which of a fabric's paths a flow's packets take.
 
 use warpsim_model::{Bytes, Random, Time, mix};
+use warpsim_net_base::ids::{EndpointId, EntryId, PortId, RouterId};
+use warpsim_net_design::balancing::LoadBalancing;
+use warpsim_net_design::entropy::plane_of;
+use warpsim_net_design::part::Lane;
+use warpsim_net_ethernet::routes;
+use warpsim_net_topology::packet::{Leg, Packet};
+use warpsim_net_topology::routing::{self, Origin};
+use warpsim_net_topology::topology::Trip;
 
 use super::View;
-use crate::balancing::LoadBalancing;
-use crate::ethernet::nic::entropy::plane_of;
-use crate::ethernet::nic::part::Lane;
-use crate::ethernet::routes;
-use crate::ids::{EndpointId, EntryId, PortId, RouterId};
-use crate::packet::{Leg, Packet};
-use crate::routing::{self, Origin};
-use crate::topology::Trip;
 
 /// How a flow is spread within a plane.
 #[derive(Clone, Copy, PartialEq, Eq)]

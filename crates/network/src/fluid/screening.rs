@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use warpsim_model::{Bytes, Invalid, Screening, Time, Warning};
+use warpsim_net_base::ids::PortId;
+use warpsim_net_design::scenario::Queueing;
+use warpsim_net_design::switch::Buffer;
+use warpsim_net_figures::bottleneck::{ENOUGH_CREDIT, credit_rate};
+use warpsim_net_topology::layout::placement::Node;
 
 use super::{Spreading, View};
-use crate::ethernet::switch::design::Buffer;
-use crate::ids::PortId;
-use crate::layout::placement::Node;
-use crate::report::bottleneck::{ENOUGH_CREDIT, credit_rate};
-use crate::scenario::Queueing;
 
 /// With fewer, a connection that sprays may miss some of its paths.
 const ENOUGH_ENTROPIES: u32 = 256;
@@ -119,7 +119,7 @@ impl View<'_> {
             (self.has_unnoticed_outage(), "faults", "a link that loses packets and is never noticed"),
             (goes_back, "transport.recovery", "go-back-N where packets overtake each other"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),
-            (network.forest.len() > 0, "router.reduction", "switches that reduce"),
+            (network.forest.count() > 0, "router.reduction", "switches that reduce"),
             (has_weights, "router.class_weights", "classes that share by weight"),
             (!network.deadlock.is_rule_built_in, "routing.kind", "a routing rule of your own"),
             (network.routing.waypoints_from < u64::MAX, "routing.kind", "packets that go by waypoints"),

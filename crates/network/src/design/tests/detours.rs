@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use warpsim_model::{FromScenario, Inputs, Invalid, Random, Time};
+use warpsim_net_base::containers::port_set::PortSet;
+use warpsim_net_base::ids::{PortId, RouterId};
+use warpsim_net_topology::routing::Detours;
+use warpsim_net_topology::topology::{Shape, Topology, Trip, Wire, far_end, wires};
 
 use crate::Network;
-use crate::containers::port_set::PortSet;
-use crate::ids::{PortId, RouterId};
-use crate::routing::Detours;
-use crate::topology::{Shape, Topology, Trip, Wire, far_end, wires};
 
 type Dead = BTreeMap<(RouterId, PortId), Vec<Range<Time>>>;
 
@@ -206,7 +207,7 @@ fn ports_looked_at(outage: &str) -> u64 {
     );
     let mut network = Network::build(toml::from_str(&scenario).unwrap(), &mut WiringFile).unwrap();
     let looks = &*Box::leak(Box::default());
-    network.topology = Box::new(Metered(Box::leak(network.topology), looks));
+    network.0.topology = Box::new(Metered(Box::leak(network.0.topology), looks));
     crate::with_model!(network, |model| _ = warpsim_engine::sequential::simulate(model).unwrap());
     looks.load(Relaxed)
 }

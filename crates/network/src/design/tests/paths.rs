@@ -2,10 +2,10 @@
 //! its `next_hops`.
 
 use warpsim_model::{FromScenario, Inputs, Invalid, mix};
+use warpsim_net_base::ids::{PortId, RouterId};
+use warpsim_net_topology::topology::{Previous, Topology, Trip, wires};
 
 use crate::Network;
-use crate::ids::{PortId, RouterId};
-use crate::topology::{Previous, Topology, Trip, wires};
 
 /// The file of a graph: a ring, with a hub that has over a hundred ports.
 struct WiringFile;
@@ -27,7 +27,7 @@ fn topology(keys: &str, rule: &str) -> Box<dyn Topology> {
          transport = {{ kind = 'none' }}
          traffic = [{{ kind = 'uniform', messages = 1, size = '1KiB', load = 0.1 }}]"
     );
-    Network::build(toml::from_str(&scenario).unwrap(), &mut WiringFile).unwrap().topology
+    Network::build(toml::from_str(&scenario).unwrap(), &mut WiringFile).unwrap().0.topology
 }
 
 /// From one link between two groups to several for each router.

@@ -1,0 +1,135 @@
+//! Choosing a group's tree, in any topology.
+//!
+//! Each rank's switch joins the tree at the nearest place on a shortest path to the first rank's, by the links that the fewest
+//! other trees use. The first ranks may so leave a later one only a busy link. Then further trees are tried, each avoiding the links of
+//! those before it, and the one whose busiest link has the fewest trees is kept. The root is then the tree's centre.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use warpsim_net_base::ids::{PortId, RouterId};
+use warpsim_net_topology::topology::{Topology, Trip};
+
+/// So many trees are tried for a group at most.
+const MOST_TRIES: u16 = 32;
+/// A link that has been tried counts as if so many more trees used it.
+const TRIED: u32 = 1 << 12;
+
+/// A switch's place in a tree.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Branch {
+    pub parent: Option<PortId>,
+    /// Ranks and switches.
+    pub children: u32,
+    /// How many links from the root it is.
+    pub depth: u32,
+}
+
+/// A tree with no root: each switch's ports in it, and where they lead.
+type Neighbours = HashMap<RouterId, Vec<(PortId, RouterId)>>;
+
+/// Some links in a row, each by the port that sends on it.
+type Path = Vec<(RouterId, PortId)>;
+
+/// How many trees use each port.
+type Uses = HashMap<(RouterId, PortId), u32>;
+
+pub struct Planner<'a> {
+    topology: &'a dyn Topology,
+    uses: Uses,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(topology: &'a dyn Topology) -> Self {
+        Self { topology, uses: HashMap::default() }
+    }
+
+    /// The tree for ranks at these switches. It fails with a rank that has no path to the first.
+    pub fn plan(&mut self, homes: &[RouterId]) -> Result<HashMap<RouterId, Branch>, usize> {
+        let (mut tried, mut best) = (Uses::default(), None::<((u32, u32), Neighbours)>);
+        let uses = |link| self.uses.get(&link).copied().unwrap_or(0);
+        let least_used =
+            |&home: &RouterId| (0..self.topology.ports(home)).map(|port| uses((home, PortId(port)))).min();
+        let unavoidable = BTreeSet::from_iter(homes).into_iter().filter_map(least_used).max().unwrap_or(0);
+        for _ in 0..self.topology.shape().most_ports.clamp(1, MOST_TRIES) {
+            let tree = self.grow(homes, &tried)?;
+            let cost = links(&tree).map(uses).fold((0, 0), |(most, sum), uses| (uses.max(most), sum + uses));
+            links(&tree).for_each(|link| *tried.entry(link).or_default() += TRIED);
+            best = best.filter(|best| best.0 <= cost).or(Some((cost, tree)));
+            if cost.0 <= unavoidable {
+                break;
+            }
+        }
+        let (_, tree) = best.expect("one has been tried");
+        links(&tree).for_each(|link| *self.uses.entry(link).or_default() += 1);
+        let mut branches = HashMap::from_iter(hang(&tree, centre(&tree, homes[0])));
+        homes.iter().for_each(|home| _ = branches.entry(*home).and_modify(|branch| branch.children += 1));
+        Ok(branches)
+    }
+
+    fn grow(&self, homes: &[RouterId], tried: &Uses) -> Result<Neighbours, usize> {
+        let mut tree = Neighbours::from_iter([(homes[0], Vec::new())]);
+        for (rank, &home) in homes.iter().enumerate() {
+            let trip = Trip { at: home, to: homes[0], salt: 0 };
+            for (router, port) in self.way_into(&tree, trip, tried).ok_or(rank)? {
+                let wire = self.topology.wire(router, port).ok_or(rank)?;
+                for (from, port, to) in [(router, port, wire.router), (wire.router, wire.port, router)] {
+                    tree.entry(from).or_default().push((port, to));
+                }
+            }
+        }
+        Ok(tree)
+    }
+
+    fn way_into(&self, tree: &Neighbours, trip: Trip, tried: &Uses) -> Option<Path> {
+        // For each switch that is so many links on: the least use of a way there, and that way's last link.
+        let mut levels = vec![BTreeMap::from([(trip.at, (0, None))])];
+        loop {
+            let level = levels.last().filter(|level| !level.is_empty())?;
+            let joins = level.iter().filter(|(router, _)| tree.contains_key(router));
+            if let Some((&(mut at), _)) = joins.min_by_key(|(_, way)| way.0) {
+                let back = |level: &BTreeMap<_, (u32, Option<(RouterId, PortId)>)>| {
+                    level[&at].1.inspect(|link| at = link.0)
+                };
+                return Some(levels.iter().rev().map_while(back).collect());
+            }
+            let mut next = BTreeMap::new();
+            for (&at, &(uses, _)) in level {
+                for port in self.topology.next_hops(Trip { at, ..trip }).iter() {
+                    let more: u32 = [&self.uses, tried].iter().filter_map(|it| it.get(&(at, port))).sum();
+                    let way = (uses.saturating_add(more), Some((at, port)));
+                    let best = next.entry(self.topology.wire(at, port)?.router).or_insert(way);
+                    *best = way.min(*best);
+                }
+            }
+            levels.push(next);
+        }
+    }
+}
+
+fn links(tree: &Neighbours) -> impl Iterator<Item = (RouterId, PortId)> {
+    tree.iter().flat_map(|(&router, ports)| ports.iter().map(move |&(port, _)| (router, port)))
+}
+
+/// The middle of a longest path. One of its ends is the furthest switch from any.
+fn centre(tree: &Neighbours, any: RouterId) -> RouterId {
+    let furthest = |order: &[(RouterId, Branch)]| order[order.len() - 1];
+    let from_end = hang(tree, furthest(&hang(tree, any)).0);
+    let (other_end, Branch { depth: length, .. }) = furthest(&from_end);
+    let from_other_end = HashMap::from_iter(hang(tree, other_end));
+    let reach = |(router, branch): &(RouterId, Branch)| branch.depth.max(from_other_end[router].depth);
+    from_end.iter().find(|it| reach(it) == length.div_ceil(2)).map_or(any, |it| it.0)
+}
+
+/// All switches, nearest to the `root` first. Only switches are counted as children.
+fn hang(tree: &Neighbours, root: RouterId) -> Vec<(RouterId, Branch)> {
+    let mut order = vec![(root, Branch { parent: None, children: tree[&root].len() as u32, depth: 0 })];
+    for place in 0..tree.len() {
+        let (router, Branch { parent, depth, .. }) = order[place];
+        for &(_, child) in tree[&router].iter().filter(|link| Some(link.0) != parent) {
+            let parent = tree[&child].iter().find(|link| link.1 == router).map(|link| link.0);
+            order.push((child, Branch { parent, children: tree[&child].len() as u32 - 1, depth: depth + 1 }));
+        }
+    }
+    order
+}

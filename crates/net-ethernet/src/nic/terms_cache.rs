@@ -1,0 +1,55 @@
+//! The terms that a NIC has last worked out. They take a walk along the path, and are the same for all peers at one switch.
+
+use std::fmt;
+
+use warpsim_model::{Portable, Time};
+use warpsim_net_base::ids::{EndpointId, RouterId};
+use warpsim_net_base::link::LinkKind;
+use warpsim_net_design::Network;
+use warpsim_net_design::nic::Terms;
+use warpsim_net_design::path::Way;
+
+/// It is not saved.
+#[derive(Default, Portable)]
+pub struct TermsCache(Option<Box<Known>>);
+
+#[derive(Portable)]
+struct Known {
+    /// Where the peer is attached.
+    place: (RouterId, LinkKind, Way),
+    /// When a link next dies or comes back.
+    until: Time,
+    terms: Terms,
+}
+
+impl TermsCache {
+    /// As [`NicDesign::terms`](warpsim_net_design::nic::NicDesign::terms), for the NIC `me`, which is always the same of the `ends`.
+    #[inline(never)]
+    pub fn get(
+        &mut self,
+        (ends, me): ([EndpointId; 2], EndpointId),
+        now: Option<Time>,
+        way: Way,
+        network: &Network,
+    ) -> Terms {
+        let peer = if ends[0] == me { ends[1] } else { ends[0] };
+        let (router, _, link) = network.placement.attachment(peer, way.plane, &*network.topology);
+        let place = (router, link, way);
+        if let Some(known) = self.0.as_ref().filter(|it| it.place == place && now < Some(it.until)) {
+            return known.terms;
+        }
+        let terms = network.nic().terms(ends, me, now, way, network.parts());
+        let until = now.map_or(Time::MAX, |now| network.routing.detours.next_change(now));
+        match &mut self.0 {
+            Some(known) => **known = Known { place, until, terms },
+            none => *none = Some(Box::new(Known { place, until, terms })),
+        }
+        terms
+    }
+}
+
+impl fmt::Debug for TermsCache {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("_")
+    }
+}

@@ -1,0 +1,157 @@
+//! The data that waits for one output of a switch, in one class.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, prefetch_at};
+use warpsim_net_base::containers::port_set::bits;
+use warpsim_net_base::ids::PortId;
+use warpsim_net_design::switch::weights::Weights;
+use warpsim_net_design::wire::frame::{Flag, Frame};
+
+use super::ring::Ring;
+
+/// All of a switch's queues.
+#[derive(Serialize, Deserialize, Portable)]
+pub struct Queues {
+    /// By output, and then by class.
+    queues: Vec<Queue>,
+    classes: u32,
+    pub totals: Totals,
+}
+
+#[derive(Default, Serialize, Deserialize, Portable)]
+pub struct Totals {
+    pub bytes: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize, Portable)]
+pub struct Queue {
+    frames: Ring,
+    bytes: u32,
+    /// If classes have weights: how far it is ahead of its share of the link.
+    pub lead: u32,
+}
+
+impl Queues {
+    pub fn new(ports: usize, classes: u8) -> Self {
+        let queues = vec![Queue::default(); ports * usize::from(classes)];
+        Self { queues, classes: classes.into(), totals: Totals::default() }
+    }
+
+    #[inline(always)]
+    pub fn get(&self, output: PortId, class: u8) -> &Queue {
+        &self.queues[output.index() * self.classes as usize + usize::from(class)]
+    }
+
+    /// An output's queues by class, and the totals that they count in.
+    #[inline(always)]
+    pub fn of_output(&mut self, output: PortId) -> (&mut [Queue], &mut Totals) {
+        let (first, classes) = (output.index() * self.classes as usize, self.classes as usize);
+        (&mut self.queues[first..first + classes], &mut self.totals)
+    }
+
+    /// Frees the memory of an output at which nothing waits.
+    #[inline(never)]
+    pub fn release(&mut self, output: PortId) {
+        self.of_output(output).0.iter_mut().for_each(|queue| queue.frames = Ring::default());
+    }
+
+    /// Brings all but the packets into the cache.
+    pub fn warm_up(&self) {
+        warpsim_model::touch(&self.queues);
+    }
+
+    /// The same, without waiting for them.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.queues.iter().step_by(64 / size_of::<Queue>()).for_each(|queue| prefetch_at(queue));
+    }
+
+    /// Each packet, with the output that it waits for.
+    pub fn iter(&self) -> impl Iterator<Item = (PortId, &Frame)> {
+        (0..).zip(&self.queues).flat_map(|(place, queue): (u32, _)| {
+            std::iter::repeat(PortId((place / self.classes) as u16)).zip(queue.frames.iter())
+        })
+    }
+}
+
+impl Queue {
+    #[inline(always)]
+    pub fn bytes(&self) -> u32 {
+        self.bytes
+    }
+
+    /// Adds a packet of so many `bytes`.
+    #[inline(always)]
+    pub fn push(&mut self, frame: &Frame, bytes: u32, totals: &mut Totals) {
+        self.bytes += bytes;
+        totals.bytes += u64::from(bytes);
+        self.frames.push(frame);
+    }
+
+    /// Of a queue that has a packet.
+    #[inline(always)]
+    pub fn first(&self) -> &Frame {
+        self.frames.first()
+    }
+
+    #[inline(always)]
+    pub fn first_mut(&mut self) -> &mut Frame {
+        self.frames.first_mut()
+    }
+
+    /// Removes the first packet, which has so many `bytes`.
+    #[inline(always)]
+    pub fn pop(&mut self, bytes: u32, totals: &mut Totals) {
+        self.frames.remove_first();
+        self.bytes -= bytes;
+        totals.bytes -= u64::from(bytes);
+    }
+
+    pub fn last(&self) -> Option<&Frame> {
+        (self.bytes > 0).then(|| self.frames.last())
+    }
+
+    pub fn mark_last(&mut self) {
+        let mut frame = *self.frames.last();
+        frame.set(Flag::Marked, true);
+        self.frames.remove_last();
+        self.frames.push(&frame);
+    }
+
+    /// Removes the last packet, which has so many `bytes`, for another to take its place.
+    pub fn evict_last(&mut self, bytes: u32, totals: &mut Totals) {
+        self.frames.remove_last();
+        self.bytes -= bytes;
+        totals.bytes -= u64::from(bytes);
+    }
+
+    #[inline(always)]
+    pub fn release_spare(&mut self) {
+        self.frames.release_spare();
+    }
+
+    /// Prefetches a quantum's worth of packets from its first on, and room for as many.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.frames.prefetch();
+    }
+}
+
+impl fmt::Debug for Queues {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+/// Picks one of the `ready` classes, which are bits, and charges it for its first packet, with its `header`. The highest wins a tie.
+#[inline(never)]
+pub(super) fn choose(weights: &Weights, queues: &mut [Queue], ready: u8, header: u32) -> u8 {
+    let turn = |&class: &u32| (queues[class as usize].lead, !class);
+    let class = bits(ready.into()).min_by_key(turn).expect("a class is ready") as usize;
+    let (least, bytes) = (queues[class].lead, queues[class].first().payload() + header);
+    queues.iter_mut().for_each(|queue| queue.lead = queue.lead.saturating_sub(least));
+    queues[class].lead = weights.lead_for(bytes, class);
+    class as u8
+}
