@@ -167,6 +167,7 @@ pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
 pub use wires::advance::Advance;
 pub use wires::lanes::Lanes;
+pub use wires::outbox::{Outbox, Sent};
 pub use wires::outlet::Outlet;
 pub use wires::packets::{Packet, Packets};
 pub use wires::{Header, Hops, PORTS, Wires};

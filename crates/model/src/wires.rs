@@ -6,6 +6,7 @@
 
 pub(crate) mod advance;
 pub(crate) mod lanes;
+pub(crate) mod outbox;
 pub(crate) mod outlet;
 pub(crate) mod packets;
 

@@ -56,16 +56,53 @@ pub fn ask_rule(
 
 #[inline(always)]
 pub fn salt_of_flow(ends: [EndpointId; 2], entropy: u16, network: &Network) -> u64 {
-    let [source, destination] = network.placement.addresses.of(ends);
-    mix(network.ethernet().salt ^ (source << 40 | destination << 16 | u64::from(entropy)))
+    salt_of_addresses(network.ethernet().salt, network.placement.addresses.of(ends), entropy)
+}
+
+#[inline(always)]
+fn salt_of_addresses(salt: u64, [source, destination]: [u64; 2], entropy: u16) -> u64 {
+    mix(salt ^ (source << 40 | destination << 16 | u64::from(entropy)))
 }
 
 /// What breaks ties between paths: the same for all of a flow's frames with one entropy, or drawn anew for each.
 #[inline(always)]
 fn salt(frame: &Frame, network: &Network) -> u64 {
     let of_flow = salt_of_flow([frame.source(), frame.destination()], frame.entropy, network);
-    match network.routing.keeps_flows_together() {
-        true => of_flow,
-        false => mix(of_flow ^ frame.sent().0 ^ u64::from(frame.sequence) << 32),
+    if network.routing.keeps_flows_together() { of_flow } else { salt_of_packet(of_flow, frame) }
+}
+
+#[inline(always)]
+fn salt_of_packet(of_flow: u64, frame: &Frame) -> u64 {
+    mix(of_flow ^ frame.sent().0 ^ u64::from(frame.sequence) << 32)
+}
+
+/// What [`choose`] needs of the network, for a loop to keep at hand.
+#[derive(Clone, Copy)]
+pub struct Chooser {
+    salt: u64,
+    keeps_flows_together: bool,
+}
+
+impl Chooser {
+    /// There is none unless a hash picks the routes, from the endpoints' own numbers.
+    #[inline(always)]
+    pub fn of(network: &Network) -> Option<Self> {
+        let (salt, keeps_flows_together) = (network.ethernet().salt, network.routing.keeps_flows_together());
+        (network.ethernet().is_hashed && network.placement.addresses.are_numbers())
+            .then_some(Self { salt, keeps_flows_together })
+    }
+
+    /// Each of the `frame`'s fields is read only where it is needed.
+    #[inline(always)]
+    pub fn choose(self, count: u32, at: RouterId, frame: impl Fn() -> Frame) -> u32 {
+        let mut salt = salt_of_addresses(
+            self.salt,
+            [frame().source(), frame().destination()].map(|end| end.0.into()),
+            frame().entropy,
+        );
+        if !self.keeps_flows_together {
+            salt = salt_of_packet(salt, &frame());
+        }
+        share_of(count, hash(at, salt))
     }
 }

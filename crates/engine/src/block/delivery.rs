@@ -37,12 +37,12 @@ impl<M: Model> Turn<'_, M> {
     /// Each send that stays in the block stands for `weight` of them in the calendar's census.
     #[inline(always)]
     pub(super) fn dispatch_quantum(&mut self, weight: u32) {
-        if self.worker.effects.quantum.buckets.has_unfiled() {
-            self.post_unfiled();
+        let quantum = &mut self.worker.effects.quantum;
+        self.block.calendar.swap_buckets(quantum);
+        if self.block.calendar.has_unfiled() || !quantum.outgoing.is_empty() {
+            self.post_unfiled(weight);
         }
-        let Workspace { effects, quantum_room, .. } = self.worker;
-        self.block.calendar.swap_buckets(&mut effects.quantum);
-        if !quantum_room.staying.is_empty() {
+        if !self.worker.quantum_room.staying.is_empty() {
             self.file_staying(weight);
         }
         if !self.worker.quantum_room.unusual.is_empty() {
@@ -51,16 +51,26 @@ impl<M: Model> Turn<'_, M> {
     }
 
     #[inline(never)]
-    fn post_unfiled(&mut self) {
+    fn post_unfiled(&mut self, weight: u32) {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
-        let (base, buckets) = (self.block.calendar.base(), &mut effects.quantum.buckets);
+        let (base, buckets) = (self.block.calendar.base(), self.block.calendar.buckets_mut());
         let (staying, firsts) = (&mut quantum_room.staying, Firsts { sent: Time::MAX, exported: Time::MAX });
         let ((mail, pages), own) =
             (self.output.mail.boxes_and_pages(&self.plan.routes), self.block.ids.clone().into());
         let mut post = Post { plan: self.plan, mail, pages, own, firsts, last_real };
         buckets.events.take_unfiled(|page| post.envelopes(page, &mut staying.events));
-        buckets.arrivals.take_unfiled(|page| post.narrow(page, base, &mut staying.arrivals));
-        buckets.refunds.take_unfiled(|page| post.narrow(page, base, &mut staying.refunds));
+        buckets.arrivals.take_unfiled(|page| post.narrow(page, base, |_| false, &mut staying.arrivals));
+        buckets.refunds.take_unfiled(|page| post.narrow(page, base, |_| false, &mut staying.refunds));
+        if !effects.quantum.outgoing.is_empty() {
+            let mut file = self.block.calendar.narrow_filer(base);
+            post.narrow(
+                effects.quantum.outgoing.take(),
+                base,
+                #[inline(always)]
+                move |item| weight == 0 && file(item),
+                &mut staying.arrivals,
+            );
+        }
         let Firsts { sent, exported } = post.firsts;
         // All were sent with some delay, so these keys are above those of their causes.
         for (first, is_exported) in [(sent, false), (exported, true)] {
@@ -209,30 +219,37 @@ impl<E: Event> Post<'_, E> {
         }
     }
 
+    /// Those that stay are offered to `file` first.
     #[inline(never)]
-    fn narrow<T: Mailed>(&mut self, sends: &[T], base: Time, staying: &mut Vec<T>) {
+    fn narrow<T: Mailed>(
+        &mut self,
+        sends: &[T],
+        base: Time,
+        mut file: impl FnMut(&T) -> bool,
+        staying: &mut Vec<T>,
+    ) {
         let (mail, own, plan, mut firsts) = (&mut *self.mail, self.own, self.plan, self.firsts);
         let (task_of, links, pages) = (plan.routes.finder(), plan.routes.links(), T::pages(self.pages));
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
         for sent in sends {
             let (to, time) = (sent.address().to(), sent.address().time(base));
-            let task = task_of(to);
             debug_assert!(time >= plan.base);
-            if time < usual && !own.holds(to) {
-                if task < links {
-                    firsts.note(time, true);
-                    mail[task].push_in_reach(sent);
-                } else {
-                    firsts.note(time, false);
-                    pages.push(task, sent);
+            if time >= usual {
+                std::hint::cold_path();
+                *self.last_real = sent.key(base).max(*self.last_real);
+            }
+            if own.holds(to) {
+                if !file(sent) {
+                    std::hint::cold_path();
+                    staying.push(*sent);
                 }
                 continue;
             }
-            std::hint::cold_path();
-            *self.last_real = sent.key(base).max(*self.last_real);
-            if own.holds(to) {
-                staying.push(*sent);
+            let task = task_of(to);
+            if time < usual && task >= links {
+                firsts.note(time, false);
+                pages.push(task, sent);
             } else {
                 firsts.note(time, task < links);
                 mail[task.min(links)].push_narrow(sent, time, plan.base);

@@ -8,6 +8,7 @@ use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
 use super::{Buckets, EarlyCredits, LpSpan, Neighbours, REACH, RING, STAGES, Spacing, list_of};
+use crate::wires::outbox::Outgoing;
 use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
@@ -33,6 +34,9 @@ pub struct Quantum<E: Copy> {
     pub(crate) bucket_scale: u64,
     /// Those of the block's calendar.
     pub buckets: Buckets<E>,
+    /// The packets that [outboxes](crate::Outbox) have taken, and when the bucket begins.
+    pub outgoing: Outgoing,
+    pub(crate) base: Time,
     /// The quantum's own credits.
     pub early: EarlyCredits,
     /// One [alarm](crate::Event::as_alarm) that is due within the quantum, and so before `alarms_before`.
@@ -73,6 +77,8 @@ impl<E: Copy> Default for Quantum<E> {
             bucket_scale: 0,
             block: LpSpan::default(),
             buckets: Buckets::default(),
+            outgoing: Outgoing::default(),
+            base: Time::ZERO,
             early: EarlyCredits::default(),
             alarm: None,
             alarms_before: Time::ZERO,
@@ -100,7 +106,7 @@ impl<E: Copy> Quantum<E> {
             self.narrow_before = if spacing.length() <= LONGEST_NARROW { base + REACH } else { Time::ZERO };
             (self.filed_before, self.narrow_filed_before) =
                 (filed_before, filed_before.min(self.narrow_before));
-            self.bucket_scale = spacing.scale();
+            (self.base, self.bucket_scale) = (base, spacing.scale());
         }
     }
 

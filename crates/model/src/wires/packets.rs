@@ -1,5 +1,7 @@
 //! The packets that come to one LP in one [call](crate::Advance::advance).
 
+use std::ops::Range;
+
 use super::lanes::LaneRoom;
 use crate::kernel::{Arrival, Narrow, Stub, are_in_order, sort_stubs};
 use crate::{Header, Time};
@@ -95,11 +97,20 @@ impl<'a> Packets<'a> {
         self.stubs.get(nth).copied().unwrap_or(Stub::LAST)
     }
 
+    /// Looks at some of them.
+    #[inline(always)]
+    pub fn among(
+        &self,
+        places: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
+        let (arrivals, base) = (self.arrivals, self.base);
+        self.stubs[places].iter().map(move |&stub| packet_of(stub, arrivals, base))
+    }
+
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
-        let (arrivals, base) = (self.arrivals, self.base);
-        self.stubs.iter().map(move |&stub| packet_of(stub, arrivals, base))
+        self.among(0..self.len())
     }
 }
 

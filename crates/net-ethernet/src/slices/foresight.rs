@@ -3,15 +3,15 @@
 //! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
-use warpsim_model::{Header, Link, LpId, Outlet, Random, Time};
+use warpsim_model::{Header, Link, LpId, Random, Sent, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_topology::packet::Leg;
-use warpsim_net_topology::routing;
 use warpsim_net_topology::topology::slicing::Parent;
+use warpsim_net_topology::{routing, with_homes};
 
-use crate::model::{Context, Event};
+use crate::model::Context;
 use crate::routes;
 
 /// A link, the port that it leads to, and the switch there if that has slices.
@@ -62,48 +62,58 @@ pub fn address_with_care(
     network: &Network,
     cx: &Context,
 ) -> (Link, PortId) {
-    let at_slice = parent.zip(network.placement.slicing.as_ref()).and_then(|(parent, slicing)| {
-        let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
-        Some(slicing.address(parent, input, way_down))
-    });
+    let at_slice = parent.and_then(|parent| slice_with_care((parent, input), frame, time, network));
     at_slice.map_or((peer, input), |(slice, port)| (cx.link_to(slice), port))
 }
 
-/// Has a switch send the frame that has this `header` over a sound link to a parent's `input`, where it comes at this `time`. It says
-/// false instead if that takes [care](send_with_care).
-#[inline(always)]
-pub fn send(
-    outlet: &mut Outlet<Event>,
+fn slice_with_care(
     (parent, input): (&Parent, PortId),
-    (header, is_marked): (&Header, bool),
+    frame: &mut Frame,
     time: Time,
     network: &Network,
-) -> bool {
-    match slice_for((parent, input), || Frame::read(0, header), network) {
-        Some(None) => outlet.send(time, header, Frame::through_switch(header, is_marked)),
-        Some(Some((slice, port))) if outlet.reaches(slice) => {
-            outlet.divert((slice, port.0), time, header, Frame::through_switch(header, is_marked));
-        }
-        _ => return false,
-    }
-    true
+) -> Option<(LpId, PortId)> {
+    let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
+    Some(network.placement.slicing.as_ref()?.address(parent, input, way_down))
 }
 
-/// The same for any frame that stays narrow, and leaves now for so long a `flight`.
-#[cold]
+/// Has the frames that have just been `sent` to a parent's `input` go to its slices, as far as they will leave by those.
 #[inline(never)]
-pub fn send_with_care(
-    way: Way,
-    (header, is_marked): (&Header, bool),
-    flight: Time,
-    network: &Network,
-    cx: &mut Context,
-) {
-    let mut onward = *header;
-    Frame::through_switch(header, is_marked)(&mut onward);
-    let mut frame = Frame::read(way.1.0, &onward);
-    let (to, port) = address_with_care(way, &mut frame, cx.now() + flight, network, cx);
-    cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
+pub fn divert(sent: Sent, (parent, input): (&Parent, PortId), network: &Network, cx: &mut Context) {
+    #[cold]
+    #[inline(never)]
+    fn with_care(
+        way: (&Parent, PortId),
+        header: &mut Header,
+        time: Time,
+        network: &Network,
+    ) -> Option<(LpId, u16)> {
+        let mut frame = Frame::read(way.1.0, header);
+        let slice = slice_with_care(way, &mut frame, time, network);
+        *header = *frame.header_bytes();
+        slice.map(|(slice, port)| (slice, port.0))
+    }
+
+    let Some((slices, port)) = network.placement.slicing.as_ref().and_then(|it| it.plain_way(parent, input))
+    else {
+        return cx.divert(sent, |header, time| {
+            match slice_for((parent, input), || Frame::read(0, header), network) {
+                Some(slice) => slice.map(|(slice, port)| (slice, port.0)),
+                None => with_care((parent, input), header, time, network),
+            }
+        });
+    };
+    let fork = parent.fork;
+    with_homes!(network.placement.numbering, |home| cx.divert(
+        sent,
+        #[inline(always)]
+        |header, time| match Frame::read(0, header).leg() {
+            Leg::Direct => Some((
+                slices[fork.child_towards(home(Frame::read(0, header).destination()).0)? as usize],
+                port.0
+            )),
+            _ => with_care((parent, input), header, time, network),
+        }
+    ));
 }
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.

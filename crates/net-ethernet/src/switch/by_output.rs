@@ -7,10 +7,14 @@ use std::hint::cold_path;
 
 use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_at, prefetch_one};
 use warpsim_net_base::ids::PortId;
+use warpsim_net_base::link::LinkKind;
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Buffer;
 use warpsim_net_design::wire::frame::{Frame, Kind};
+use warpsim_net_device::link_layer::link_end::Far;
+use warpsim_net_topology::packet::Leg;
 use warpsim_net_topology::topology::slicing::Slicing;
+use warpsim_net_topology::with_homes;
 
 use super::Switch;
 use super::calm::{self, Tally, Terms};
@@ -18,6 +22,7 @@ use super::derived::needs_care;
 use super::output::take_first;
 use crate::model::Context;
 use crate::port::Port;
+use crate::routes::Chooser;
 use crate::slices::foresight;
 
 /// An output's queue is fetched so many outputs ahead.
@@ -25,8 +30,31 @@ const AHEAD: usize = 3;
 /// With more outputs than this for each frame, it is quicker to route the frames twice than to fetch all outputs.
 const FEW_FRAMES: usize = 4;
 
-/// A frame that its output's outlet can't take: whether it is marked, when it begins to leave, and its flight.
-type Trouble = (Header, bool, [Time; 2]);
+/// Packets take no longer than this on a link whose output is calm, so sums of their times can't overflow.
+const LONGEST_CALM: Time = Time(1 << 36);
+
+/// What is worked out once in a call for the outputs that have one kind of link.
+struct Alike<'a> {
+    link: (LinkKind, Far),
+    terms: Terms<'a>,
+    /// The longest that a packet keeps the link, and its longest flight.
+    length: u64,
+    flight: u64,
+    may_be_calm: bool,
+}
+
+impl<'a> Alike<'a> {
+    #[inline(always)]
+    fn new(port: &Port, [interval, through]: [Time; 2], network: &'a Network) -> Self {
+        let (limits, usual) = (network.ethernet().switch.limits(port.link), port.usual(network));
+        let (length, flight) =
+            (usual.full.length.max(usual.ack.length), usual.full.flight.max(usual.ack.flight));
+        let may_be_calm = length.max(flight) <= LONGEST_CALM
+            && through.saturating_sub(interval) <= network.recording.sample_every;
+        let terms = Terms { through, limits, usual, network };
+        Self { link: (port.link, port.far), terms, length: length.0, flight: flight.0, may_be_calm }
+    }
+}
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -91,6 +119,26 @@ impl Switch {
                 #[inline(always)]
                 |(_, port, header)| lane(Slicing::split(PortId(port), bits.into())[0], header),
             ),
+            None if let Some((fork, chooser)) = self.fork.zip(Chooser::of(network)) => {
+                let (id, twin, first_endpoint_port) = (self.id, self.twin, self.first_endpoint_port);
+                with_homes!(network.placement.numbering, |home| frames.deal(
+                    outputs,
+                    #[inline(always)]
+                    |(_, _, header)| {
+                        let frame = || Frame::read(0, header);
+                        let (leaf, place) = home(frame().destination());
+                        if leaf == twin {
+                            return lane(PortId(first_endpoint_port + place as u16), header);
+                        }
+                        let ports =
+                            Some(fork.ports_towards(leaf)).filter(|_| frame().leg() == Leg::Direct)?;
+                        lane(
+                            PortId((ports.start + chooser.choose(ports.end - ports.start, id, frame)) as u16),
+                            header,
+                        )
+                    }
+                ))
+            }
             None => frames.deal(
                 outputs,
                 #[inline(always)]
@@ -139,7 +187,7 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) {
-        let (mut due, troubles) = (Time::MAX, &mut Vec::new());
+        let (mut due, mut alike) = (Time::MAX, None::<Alike>);
         for nth in 0..lanes.used().len() {
             let (mut busy, mut listed) =
                 (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
@@ -151,14 +199,19 @@ impl Switch {
             while busy != 0 {
                 let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
                 (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
-                let mut frames = lanes.packets(id.index());
-                let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
+                let (frames, port) = (&mut lanes.packets(id.index()), &self.ports[id.index()]);
+                let was_draining = frames[0].is_empty() & (port.waiting > 0);
+                let alike = match &mut alike {
+                    Some(alike) if alike.link == (port.link, port.far) => alike,
+                    other => other.insert(Alike::new(port, [interval, through], network)),
+                };
                 if asks_rule {
                     cold_path();
-                    frames = self.take_routed(id, frames, network, cx);
+                    self.take_routed(id, frames, network, cx);
                 }
-                if !self.advance_calmly(id, &mut frames, [interval, through], troubles, network, cx) {
-                    self.advance_output(id, frames, through, network, cx);
+                if !self.advance_calmly(id, frames, interval, alike, cx) {
+                    cold_path();
+                    self.output(id, network).advance(frames, through, cx);
                 }
                 let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
                 if was_draining && departure == Time::MAX {
@@ -171,89 +224,72 @@ impl Switch {
         self.due = due;
     }
 
-    #[inline(never)]
-    fn advance_output(
-        &mut self,
-        id: PortId,
-        mut frames: [Packets; 2],
-        through: Time,
-        network: &Network,
-        cx: &mut Context,
-    ) {
-        self.output(id, network).advance(&mut frames, through, cx);
-    }
-
     /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
     #[inline(always)]
     fn advance_calmly<'a>(
         &mut self,
         id: PortId,
         frames: &mut [Packets<'a>; 2],
-        [interval, through]: [Time; 2],
-        troubles: &mut Vec<Trouble>,
-        network: &'a Network,
+        interval: Time,
+        alike: &Alike<'a>,
         cx: &mut Context,
     ) -> bool {
-        let (design, port, [data, control]) =
-            (&network.ethernet().switch, &mut self.ports[id.index()], &*frames);
-        let (limits, usual) = (design.limits(port.link), port.usual(network));
-        let class = if design.classes == 1 {
-            Some(0)
-        } else {
-            sole_class(port, data).filter(|_| design.class_weights.is_none())
-        };
-        let longest = usual.full.length.max(usual.ack.length);
+        let (terms @ &Terms { through, limits, usual, network }, port, [data, control]) =
+            (&alike.terms, &mut self.ports[id.index()], &*frames);
         let booked_until = port
             .free_at
             .max(through)
-            .saturating_add(Time(longest.0.saturating_mul(control.len() as u64 + 1)));
-        let is_calm = !port.fragile
-            && u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
-                <= limits.calm.into()
-            && self.control.is_empty_at(id)
-            && booked_until <= network.recording.window.edge(port.edges_passed)
-            && through.saturating_sub(interval) <= network.recording.sample_every;
-        let Some(class) = class.filter(|_| is_calm) else { return false };
-        let known = if through <= interval {
-            self.records.longest_through(interval, network).min(port.peak_queue)
-        } else {
-            0
-        };
-        let tally = &mut Tally { interval, known, peaks: [0; 2], marked: 0 };
-        let terms = &Terms { class, through, limits, usual, network, header: network.transport.header };
-        let (way @ (peer, peer_port, parent), (queues, totals)) =
-            (port.way(network), self.queues.of_output(id));
-        let latest = booked_until.saturating_add(usual.full.flight.max(usual.ack.flight));
-        let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest) else { return false };
-        let queue = &mut queues[usize::from(class)];
-        let is_through = calm::run(
-            (port, queue, totals),
-            frames,
-            (terms, tally),
-            #[inline(always)]
-            |header: &Header, is_marked, start: Time, flight: Time| {
-                let time = Time(start.0 + flight.0);
-                match parent {
-                    None => outlet.send(time, header, Frame::through_switch(header, is_marked)),
-                    Some(parent)
-                        if foresight::send(
-                            &mut outlet,
-                            (parent, peer_port),
-                            (header, is_marked),
-                            time,
-                            network,
-                        ) => {}
-                    Some(_) => put_aside(troubles, header, is_marked, [start, flight]),
-                }
-            },
-        );
-        queue.release_spare();
-        while let Some((header, is_marked, [start, flight])) = troubles.pop() {
-            cx.set_time(start);
-            foresight::send_with_care(way, (&header, is_marked), flight, network, cx);
+            .saturating_add(Time(alike.length.wrapping_mul(control.len() as u64 + 1)));
+        if !alike.may_be_calm
+            || port.fragile
+            || !self.control.is_empty_at(id)
+            || booked_until > network.recording.window.edge(port.edges_passed)
+        {
+            return false;
         }
-        if tally.peaks != [0; 2] || tally.marked > 0 {
-            self.record(id, tally, through, network, cx);
+        let (peer, peer_port, parent) = port.way(network);
+        let (way, times) =
+            ((peer, peer_port.0), [usual.least_flight, booked_until.saturating_add(Time(alike.flight))]);
+        let (sent, taken);
+        if data.is_empty() && port.waiting == 0 {
+            let Some(mut outbox) = cx.outbox(way, control.len(), times) else { return false };
+            taken = [0, calm::pass_control(port, control, terms, &mut outbox)];
+            sent = outbox.close();
+        } else {
+            let design = &network.ethernet().switch;
+            let class = if design.classes == 1 {
+                Some(0)
+            } else {
+                sole_class(port, data).filter(|_| design.class_weights.is_none())
+            };
+            let has_room = u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
+                <= limits.calm.into();
+            let Some(class) = class.filter(|_| has_room) else { return false };
+            let (queues, totals) = self.queues.of_output(id);
+            let queue = &mut queues[usize::from(class)];
+            let Some(mut outbox) = cx.outbox(way, queue.iter().len() + data.len() + control.len(), times)
+            else {
+                return false;
+            };
+            let known = if through <= interval {
+                self.records.longest_through(interval, network).min(port.peak_queue)
+            } else {
+                0
+            };
+            let tally = &mut Tally { interval, known, peaks: [0; 2], marked: 0 };
+            taken = calm::run((port, queue, totals), (frames, class), (terms, tally), &mut outbox);
+            sent = outbox.close();
+            queue.release_spare();
+            if tally.peaks != [0; 2] || tally.marked > 0 {
+                self.record(id, tally, through, network, cx);
+            }
+        }
+        if let Some(parent) = parent {
+            foresight::divert(sent, (parent, peer_port), network, cx);
+        }
+        let is_through = taken[1] == control.len();
+        if !is_through {
+            frames.iter_mut().zip(taken).for_each(|(frames, taken)| frames.skip_first(taken));
         }
         is_through
     }
@@ -274,22 +310,21 @@ impl Switch {
     }
 
     /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
-    /// Returns the rest.
     #[inline(never)]
-    fn take_routed<'a>(
+    fn take_routed(
         &mut self,
         output: PortId,
-        mut frames: [Packets<'a>; 2],
+        frames: &mut [Packets; 2],
         network: &Network,
         cx: &mut Context,
-    ) -> [Packets<'a>; 2] {
+    ) {
         let is_plain = |switch: &Self, (_, port, header): Packet| {
             switch.live_plain_output(&Frame::read(port, header), network).is_some()
         };
         let mut routed =
             frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
         while routed > 0
-            && let Some(packet @ (time, port, header)) = take_first(&mut frames)
+            && let Some(packet @ (time, port, header)) = take_first(frames)
         {
             let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
             routed -= usize::from(rerouted.is_some());
@@ -299,7 +334,6 @@ impl Switch {
                 cx,
             );
         }
-        frames
     }
 
     /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
@@ -348,12 +382,6 @@ impl Switch {
             });
         }
     }
-}
-
-#[cold]
-#[inline(never)]
-fn put_aside(troubles: &mut Vec<Trouble>, header: &Header, is_marked: bool, times: [Time; 2]) {
-    troubles.push((*header, is_marked, times));
 }
 
 /// The lane and the track of the frame that has this `header`, unless it needs care.

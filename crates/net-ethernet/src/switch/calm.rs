@@ -9,7 +9,7 @@
 
 use std::hint::{cold_path, select_unpredictable};
 
-use warpsim_model::{Header, Packets, Time};
+use warpsim_model::{Header, Outbox, Packets, Time};
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Limits;
 use warpsim_net_design::transit::UsualTransits;
@@ -19,15 +19,12 @@ use super::control::is_turn_of_data;
 use super::queues::{Queue, Totals};
 use crate::port::{Draw, Port};
 
-/// What applies to an output.
+/// What applies to the outputs that have one kind of link, in one call.
 pub struct Terms<'a> {
-    pub class: u8,
     pub through: Time,
     pub limits: &'a Limits,
     pub usual: &'a UsualTransits,
     pub network: &'a Network,
-    /// The bytes of a packet's header.
-    pub header: u32,
 }
 
 /// What is to be recorded after a stretch.
@@ -41,95 +38,97 @@ pub struct Tally {
     pub marked: u32,
 }
 
-/// Puts a frame on the link, given its header, whether it is to be marked, when it begins to leave, and how long it then takes
-/// to arrive.
-pub trait Send: FnMut(&Header, bool, Time, Time) {}
-
-impl<F: FnMut(&Header, bool, Time, Time)> Send for F {}
-
 /// How far the queue's length has been followed.
-struct Gauge {
+struct Gauge<'a, 'p> {
+    terms: &'a Terms<'p>,
+    data: &'a Packets<'p>,
+    tally: &'a mut Tally,
     /// How many of the data packets are known to have come, and their bytes together with those that waited at the start.
     seen: usize,
     come: u32,
 }
 
-struct Stretch<'a, 'p, S> {
-    port: &'a mut Port,
-    terms: &'a Terms<'p>,
-    data: &'a Packets<'p>,
-    send: S,
-    /// How many of the `data` have left, and the bytes of all data that has.
+/// How far the data has got.
+struct Progress {
+    /// How many of the new packets have left, and the bytes of all data that has.
     left: usize,
     gone: u32,
-    /// Once so many bytes have gone, the rest are too few for a record or a mark.
-    watched: u32,
-    gauge: &'a mut Gauge,
-    tally: &'a mut Tally,
+    /// While no more than so many of the new packets have come, the queue is too short for a record or a mark.
+    quiet: isize,
 }
 
-/// Takes an output's `data` and `control` packets, and sends what begins to leave. It leaves those from the first that is not calm on,
-/// and says whether there is none.
+/// Takes the `control` packets of an output that has no data, as far as it is calm, and says how many that is.
+#[inline(always)]
+pub fn pass_control(port: &mut Port, control: &Packets, terms: &Terms, outbox: &mut Outbox) -> usize {
+    control.iter().take_while(|&(time, _, header)| book(port, (header, time), false, terms, outbox)).count()
+}
+
+/// Takes an output's `data` of this `class` and its `control` packets, and sends what begins to leave. It stops at the first that is not calm,
+/// and says how many of each it has taken.
 #[inline(always)]
 pub fn run<'p>(
     (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
-    [data, control]: &mut [Packets<'p>; 2],
+    ([data, control], class): (&[Packets<'p>; 2], u8),
     (terms, tally): (&Terms<'p>, &mut Tally),
-    send: impl Send,
-) -> bool {
-    let at_most = port.waiting + data.len() as u32 * terms.usual.full.bytes;
-    let watched = at_most.saturating_sub(terms.limits.marking.least().min(tally.known));
+    outbox: &mut Outbox,
+) -> [usize; 2] {
+    let (full, least) = (terms.usual.full.bytes, terms.limits.marking.least().min(tally.known));
+    let quiet = match least.checked_sub(port.waiting) {
+        Some(room) if room >= data.len() as u32 * full => data.len() as isize,
+        Some(room) => (room / full) as isize,
+        None => -((port.waiting - least).div_ceil(full) as isize),
+    };
+    let (mut it, gauge) = (
+        Progress { left: 0, gone: 0, quiet },
+        &mut Gauge { terms, data, tally, seen: 0, come: port.waiting },
+    );
     // Whether data has waited during all of the port's run of control packets.
-    let (gauge, mut is_counting) = (&mut Gauge { seen: 0, come: port.waiting }, port.waiting > 0);
-    let mut it = Stretch { port, terms, data, send, left: 0, gone: 0, watched, gauge, tally };
-    let (mut booked, mut taken) = (0, data.len());
+    let (mut booked, mut taken, mut is_counting) = (0, data.len(), port.waiting > 0);
     loop {
         let (limit, rank) = (control.time_of(booked).unwrap_or(terms.through), control.rank_of(booked));
-        if at_most > 0 && it.port.free_at <= limit {
-            it.send_data((queue, totals), limit, |nth| data.rank_of(nth) < rank);
+        if port.free_at <= limit {
+            it.send((port, queue, totals), (limit, |nth| data.rank_of(nth) < rank), class, gauge, outbox);
         }
         let Some((time, _, header)) = control.get(booked) else { break };
         let data_waits = (queue.bytes() > 0) | (data.rank_of(it.left) < rank);
-        it.port.control_run = select_unpredictable(data_waits & !is_counting, 0, it.port.control_run);
+        port.control_run = select_unpredictable(data_waits & !is_counting, 0, port.control_run);
         is_counting = data_waits;
-        if !it.book(header, time, data_waits) {
-            cold_path();
+        if !book(port, (header, time), data_waits, terms, outbox) {
             taken = (it.left..data.len()).find(|&nth| rank < data.rank_of(nth)).unwrap_or(data.len());
             break;
         }
         booked += 1;
     }
-    let Stretch { port, left, gone, gauge, tally, .. } = it;
-    if left < taken {
+    if it.left < taken {
         port.control_run = select_unpredictable(!is_counting & (queue.bytes() == 0), 0, port.control_run);
-        if gone < watched {
-            gauge.follow(data, [left, taken], Time::MAX, gone, (terms, tally));
+        if it.quiet < taken as isize {
+            gauge.follow([it.left, taken], Time::MAX, it.gone);
         }
-        let kept = data.iter().take(taken).skip(left).map(|(_, input, header)| Frame::read(input, header));
-        queue.extend(kept, totals, terms.header);
+        let kept = data.among(it.left..taken).map(|(_, input, header)| (input, header));
+        queue.extend(kept, totals, terms.network.transport.header);
     }
-    (port.waiting, port.backlogged) = (queue.bytes(), u8::from(queue.bytes() > 0) << terms.class);
-    port.bytes_sent += u64::from(gone) + booked as u64 * u64::from(terms.usual.ack.bytes);
-    data.skip_first(taken);
-    control.skip_first(booked);
-    control.is_empty()
+    (port.waiting, port.backlogged) = (queue.bytes(), u8::from(queue.bytes() > 0) << class);
+    port.bytes_sent += u64::from(it.gone);
+    [taken, booked]
 }
 
-impl<S: Send> Stretch<'_, '_, S> {
+impl Progress {
     /// Sends the data that begins to leave by the time `limit`, at which the link is free. Of the new packets it sends only
     /// those that `have_come` by then.
     #[inline(always)]
-    fn send_data(
+    fn send(
         &mut self,
-        (queue, totals): (&mut Queue, &mut Totals),
-        limit: Time,
-        have_come: impl Fn(usize) -> bool,
+        (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
+        (limit, have_come): (Time, impl Fn(usize) -> bool),
+        class: u8,
+        gauge: &mut Gauge,
+        outbox: &mut Outbox,
     ) {
-        let (mut free_at, mut last_bytes) = (self.port.free_at, 0);
+        let (mut free_at, mut last_bytes, data) = (port.free_at, 0, gauge.data);
         if queue.bytes() > 0 {
             let (mut count, before) = (0, self.gone);
             for frame in queue.iter() {
-                (free_at, last_bytes) = self.depart(frame.header_bytes(), free_at);
+                (free_at, last_bytes) = self.depart(port, (frame.header_bytes(), free_at), gauge, outbox);
                 count += 1;
                 if free_at > limit {
                     break;
@@ -138,96 +137,101 @@ impl<S: Send> Stretch<'_, '_, S> {
             queue.pop_some(count, self.gone - before, totals);
         }
         while free_at <= limit
-            && let Some((time, _, header)) = self.data.get(self.left)
+            && let Some((time, _, header)) = data.get(self.left)
             && have_come(self.left)
         {
-            (free_at, last_bytes) = self.depart(header, free_at.max(time));
+            (free_at, last_bytes) = self.depart(port, (header, free_at.max(time)), gauge, outbox);
             self.left += 1;
         }
         if last_bytes > 0 {
-            self.port.note_data(last_bytes, self.terms.class);
-            (self.port.free_at, self.port.data_gone_at, self.port.control_run) = (free_at, free_at, 0);
+            port.note_data(last_bytes, class);
+            (port.free_at, port.data_gone_at, port.control_run) = (free_at, free_at, 0);
         }
     }
 
     /// Sends a data packet from `start` on, and returns when it will have left, and its size.
     #[inline(always)]
-    fn depart(&mut self, header: &Header, start: Time) -> (Time, u32) {
-        let (mut is_marked, terms) = (false, self.terms);
-        if self.gone < self.watched {
+    fn depart(
+        &mut self,
+        port: &Port,
+        (header, start): (&Header, Time),
+        gauge: &mut Gauge,
+        outbox: &mut Outbox,
+    ) -> (Time, u32) {
+        let Terms { usual, network, .. } = *gauge.terms;
+        let may_be_long = self.quiet < gauge.data.len() as isize
+            && gauge.data.time_of(self.quiet as usize).is_none_or(|time| time < start);
+        let is_marked = may_be_long && {
             cold_path();
-            is_marked =
-                self.gauge.marks((self.data, self.left), start, self.gone, self.port, (terms, self.tally));
+            gauge.marks(port, self.left, start, self.gone)
+        };
+        let (bytes, mut transit) = (Frame::read(0, header).payload() + network.transport.header, usual.full);
+        if bytes != transit.bytes {
+            cold_path();
+            (transit, self.quiet) = (port.transit(bytes, &usual.full, network), self.quiet - 1);
         }
-        let bytes = Frame::read(0, header).payload() + terms.header;
-        let transit = self.port.transit(bytes, &terms.usual.full, terms.network);
-        (self.send)(header, is_marked, start, transit.flight);
-        self.gone += bytes;
+        outbox.send(Time(start.0 + transit.flight.0), header, Frame::through_switch(header, is_marked));
+        (self.gone, self.quiet) = (self.gone + bytes, self.quiet + 1);
         (Time(start.0 + transit.length.0), bytes)
-    }
-
-    /// Sends a control packet that comes at a `time` when data waits or does not, unless it ends the stretch.
-    #[inline(always)]
-    fn book(&mut self, header: &Header, time: Time, data_waits: bool) -> bool {
-        let (Terms { usual, network, limits, .. }, port) = (self.terms, &mut *self.port);
-        let weight = network.ethernet().switch.control_weight;
-        if data_waits && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, self.terms.header)
-            || port.control_backlog(time) >= limits.control_backlog
-            || Frame::read(0, header).kind() == Kind::Trimmed
-        {
-            return false;
-        }
-        let start = port.free_at.max(time);
-        (self.send)(header, false, start, usual.ack.flight);
-        (port.free_at, port.control_run) =
-            (Time(start.0 + usual.ack.length.0), port.control_run.saturating_add(1));
-        true
     }
 }
 
-impl Gauge {
-    /// Whether to mark the packet that begins to leave at `start`, after so many of the `data` have `left` and so many bytes are `gone`.
+/// Sends a control packet that comes at a `time` when data waits or does not, unless it ends the stretch.
+#[inline(always)]
+fn book(
+    port: &mut Port,
+    (header, time): (&Header, Time),
+    data_waits: bool,
+    terms: &Terms,
+    outbox: &mut Outbox,
+) -> bool {
+    let Terms { usual, network, limits, .. } = *terms;
+    let weight = || network.ethernet().switch.control_weight;
+    if data_waits
+        && is_turn_of_data(port.control_run, port.data_bytes.into(), weight(), network.transport.header)
+        || port.control_backlog(time) >= limits.control_backlog
+        || Frame::read(0, header).kind() == Kind::Trimmed
+    {
+        cold_path();
+        return false;
+    }
+    let start = port.free_at.max(time);
+    outbox.send(Time(start.0 + usual.ack.flight.0), header, Frame::through_switch(header, false));
+    (port.free_at, port.control_run) =
+        (Time(start.0 + usual.ack.length.0), port.control_run.saturating_add(1));
+    port.bytes_sent += u64::from(usual.ack.bytes);
+    true
+}
+
+impl Gauge<'_, '_> {
+    /// Whether to mark the packet that begins to leave at `start`, after so many of the new packets have `left` and so many bytes are `gone`.
     #[inline(never)]
-    fn marks(
-        &mut self,
-        (data, left): (&Packets, usize),
-        start: Time,
-        gone: u32,
-        port: &Port,
-        (terms, tally): (&Terms, &mut Tally),
-    ) -> bool {
-        self.follow(data, [left, data.len()], start, gone, (terms, tally));
-        let is_marked =
-            terms.limits.marking.marks(self.come - gone, || port.random(Draw::Mark, start.0, terms.network));
-        tally.marked += u32::from(is_marked);
+    fn marks(&mut self, port: &Port, left: usize, start: Time, gone: u32) -> bool {
+        self.follow([left, self.data.len()], start, gone);
+        let Terms { limits, network, .. } = *self.terms;
+        let is_marked = limits.marking.marks(self.come - gone, || port.random(Draw::Mark, start.0, network));
+        self.tally.marked += u32::from(is_marked);
         is_marked
     }
 
-    /// Counts those of the `data` up to the `end` that come `before` some time, and find the link busy.
+    /// Counts those of the new packets up to the `end` that come `before` some time, and find the link busy.
     #[inline(always)]
-    fn follow(
-        &mut self,
-        data: &Packets,
-        [left, end]: [usize; 2],
-        before: Time,
-        gone: u32,
-        (terms, tally): (&Terms, &mut Tally),
-    ) {
-        // One that has left unseen has found the link free, so all that had come has gone.
-        if self.seen < left {
-            (self.seen, self.come) = (left, gone);
+    fn follow(&mut self, [left, end]: [usize; 2], before: Time, gone: u32) {
+        let Self { terms, data, ref mut tally, mut seen, mut come } = *self;
+        // Once a new packet has left, all that came before it have gone too.
+        if seen < left {
+            (seen, come) = (left, gone);
         }
-        while self.seen < end
-            && let Some((time, _, header)) = data.get(self.seen).filter(|&(time, ..)| time < before)
-        {
-            (self.seen, self.come) =
-                (self.seen + 1, self.come + Frame::read(0, header).payload() + terms.header);
-            if self.come - gone > tally.known {
+        for (time, _, header) in data.among(seen..end).take_while(|&(time, ..)| time < before) {
+            (seen, come) =
+                (seen + 1, come + Frame::read(0, header).payload() + terms.network.transport.header);
+            if come - gone > tally.known {
                 cold_path();
                 let peak = &mut tally.peaks[usize::from(time > tally.interval)];
-                *peak = (self.come - gone).max(*peak);
-                tally.known = if terms.through <= tally.interval { self.come - gone } else { 0 };
+                *peak = (come - gone).max(*peak);
+                tally.known = if terms.through <= tally.interval { come - gone } else { 0 };
             }
         }
+        (self.seen, self.come) = (seen, come);
     }
 }

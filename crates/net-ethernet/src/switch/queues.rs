@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_at};
+use warpsim_model::{Header, Portable, prefetch_at};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::switch::weights::Weights;
@@ -93,15 +93,20 @@ impl Queue {
 
     /// Adds some packets, each of which has a `header` of so many bytes.
     #[inline(always)]
-    pub fn extend(&mut self, frames: impl ExactSizeIterator<Item = Frame>, totals: &mut Totals, header: u32) {
-        let mut bytes = 0;
-        self.frames.extend(frames.inspect(|frame| bytes += frame.payload() + header));
+    pub fn extend<'a>(
+        &mut self,
+        frames: impl ExactSizeIterator<Item = (u16, &'a Header)>,
+        totals: &mut Totals,
+        header: u32,
+    ) {
+        let mut bytes = header * frames.len() as u32;
+        self.frames.extend(frames.inspect(|(_, frame)| bytes += Frame::read(0, frame).payload()));
         self.bytes += bytes;
         totals.bytes += u64::from(bytes);
     }
 
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = &Frame> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Frame> {
         self.frames.iter()
     }
 

@@ -1,7 +1,7 @@
 //! A queue of frames. Its room is a power of two, so it finds an end in a third of the instructions that a `VecDeque` takes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use warpsim_model::{Portable, in_bulk, prefetch_at};
+use warpsim_model::{Header, Portable, in_bulk, prefetch_at};
 use warpsim_net_design::wire::frame::Frame;
 use zerocopy::FromZeros;
 
@@ -70,13 +70,14 @@ impl Ring {
     }
 
     #[inline(always)]
-    pub fn extend(&mut self, frames: impl ExactSizeIterator<Item = Frame>) {
+    pub fn extend<'a>(&mut self, frames: impl ExactSizeIterator<Item = (u16, &'a Header)>) {
         if self.len() as usize + frames.len() > self.room.len() {
             self.refit(frames.len());
         }
         let (mask, mut tail, room) = (self.room.len().wrapping_sub(1), self.tail, &mut self.room[..]);
         for frame in frames {
-            (room[tail as usize & mask], tail) = (frame, tail.wrapping_add(1));
+            room[tail as usize & mask].refill(frame);
+            tail = tail.wrapping_add(1);
         }
         self.tail = tail;
     }

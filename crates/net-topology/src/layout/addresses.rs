@@ -17,6 +17,12 @@ impl Addresses {
         Self(numbering.has_gaps().then(|| Arc::new(positions.collect())))
     }
 
+    /// Whether they are the endpoints' own numbers.
+    #[inline(always)]
+    pub fn are_numbers(&self) -> bool {
+        self.0.is_none()
+    }
+
     #[inline(always)]
     pub fn of<const N: usize>(&self, endpoints: [EndpointId; N]) -> [u64; N] {
         match &self.0 {

@@ -27,6 +27,29 @@ pub enum Numbering {
     Listed(Box<Listing>),
 }
 
+/// Evaluates an expression with a function that does what [`Numbering::home`] does, and that is made for one kind of numbering. A loop
+/// then keeps that kind's numbers in registers.
+#[macro_export]
+macro_rules! with_homes {
+    ($numbering:expr, |$home:ident| $body:expr) => {{
+        use $crate::layout::numbering::Numbering;
+        match $numbering {
+            Numbering::Regular { per_router, .. } => {
+                let $home = move |endpoint| Numbering::regular_home(per_router, endpoint);
+                $body
+            }
+            Numbering::Railed { rails, per_router, .. } => {
+                let $home = move |endpoint| Numbering::railed_home([rails, per_router], endpoint);
+                $body
+            }
+            Numbering::Listed(ref listing) => {
+                let $home = move |endpoint| listing.home(endpoint);
+                $body
+            }
+        }
+    }};
+}
+
 /// An endpoint's router, and its place among that router's endpoints.
 type Home = (RouterId, u32);
 
@@ -82,20 +105,20 @@ impl Numbering {
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
     #[inline(always)]
     pub fn home(&self, endpoint: EndpointId) -> Home {
-        match self {
-            Self::Regular { per_router, .. } => {
-                let (router, place) = per_router.split(endpoint.0);
-                (RouterId(router), place)
-            }
-            Self::Railed { rails, per_router, .. } => {
-                let (server, rail) = rails.split(endpoint.0);
-                let (run, place) = per_router.split(server);
-                (RouterId(run * rails.get() + rail), place)
-            }
-            Self::Listed(listing) => {
-                listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
-            }
-        }
+        with_homes!(*self, |home| home(endpoint))
+    }
+
+    #[inline(always)]
+    pub fn regular_home(per_router: SmallDivisor, endpoint: EndpointId) -> Home {
+        let (router, place) = per_router.split(endpoint.0);
+        (RouterId(router), place)
+    }
+
+    #[inline(always)]
+    pub fn railed_home([rails, per_router]: [SmallDivisor; 2], endpoint: EndpointId) -> Home {
+        let (server, rail) = rails.split(endpoint.0);
+        let (run, place) = per_router.split(server);
+        (RouterId(run * rails.get() + rail), place)
     }
 
     pub fn count(&self) -> u32 {
@@ -148,6 +171,11 @@ impl Numbering {
 }
 
 impl Listing {
+    #[inline(always)]
+    pub fn home(&self, endpoint: EndpointId) -> Home {
+        self.homes.get(endpoint.index()).copied().unwrap_or_else(|| self.outlier(endpoint))
+    }
+
     #[inline(never)]
     fn outlier(&self, endpoint: EndpointId) -> Home {
         *self.outliers.get(&endpoint).expect("only endpoints that exist are named")

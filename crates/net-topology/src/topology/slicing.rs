@@ -172,6 +172,14 @@ impl Slicing {
         (self.targets[(parent.first_target + child) as usize], PortId(output << self.input_bits | input.0))
     }
 
+    /// The same for any child, if the parent has one cable to each and never loses a port: the LPs by child, and the port.
+    #[inline(always)]
+    pub fn plain_way(&self, parent: &Parent, input: PortId) -> Option<(&[LpId], PortId)> {
+        let port = PortId(parent.first_output << self.input_bits | input.0);
+        (parent.mortal_ports == 0 && parent.fork.cables() == 1)
+            .then(|| (&self.targets[parent.first_target as usize..], port))
+    }
+
     /// The output and the input that make up the port of an event at a slice.
     #[inline(always)]
     pub fn split(PortId(port): PortId, input_bits: u32) -> [PortId; 2] {

@@ -177,22 +177,32 @@ impl<E: Event> Calendar<E> {
     }
 
     #[inline(always)]
-    fn file_narrow(&mut self, base: Time, items: &[impl Narrow + Item<E>]) {
+    fn file_narrow<T: Narrow + Item<E>>(&mut self, base: Time, items: &[T]) {
         let mut rest = items.iter();
         loop {
-            let reach = if self.holds_narrow() { self.end_of_ring() - self.base } else { Time::ZERO };
-            let (start, spacing, stage_of) = (self.base, self.spacing, self.places.stages());
-            let outside = rest.find(|item| {
-                let time = item.address().time(base);
-                let is_outside = time.0.wrapping_sub(start.0) >= reach.0;
-                if !is_outside {
-                    self.buckets
-                        .push(list_of(spacing.place_of(time), stage_of(item.address().to())), || **item);
-                }
-                is_outside
-            });
+            let outside = {
+                let mut file = self.narrow_filer::<T>(base);
+                rest.find(|item| !file(item))
+            };
             let Some(item) = outside else { return };
             self.file_in_envelope(item, base);
+        }
+    }
+
+    /// What adds a narrow event that has this `base`, or else says that the ring can't hold it so.
+    #[inline(always)]
+    pub fn narrow_filer<T: Narrow + Item<E>>(&mut self, base: Time) -> impl FnMut(&T) -> bool {
+        let reach = if self.holds_narrow() { self.end_of_ring() - self.base } else { Time::ZERO };
+        let (start, spacing, stage_of, buckets) =
+            (self.base, self.spacing, self.places.stages(), &mut self.buckets);
+        #[inline(always)]
+        move |item| {
+            let time = item.address().time(base);
+            let is_inside = time.0.wrapping_sub(start.0) < reach.0;
+            if is_inside {
+                buckets.push(list_of(spacing.place_of(time), stage_of(item.address().to())), || *item);
+            }
+            is_inside
         }
     }
 

@@ -117,6 +117,18 @@ impl<E: Event> Calendar<E> {
         self.end_of_ring()
     }
 
+    /// Whether the quantum that has given them back has sent anything that it did not file.
+    #[inline]
+    pub fn has_unfiled(&self) -> bool {
+        self.buckets.has_unfiled()
+    }
+
+    /// For taking that.
+    #[inline]
+    pub fn buckets_mut(&mut self) -> &mut Buckets<E> {
+        &mut self.buckets
+    }
+
     /// The base of the narrow events of the first bucket.
     #[inline]
     pub fn base(&self) -> Time {

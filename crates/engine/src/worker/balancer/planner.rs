@@ -139,12 +139,17 @@ impl Planner {
         let plans = nearby.filter(|&&lookahead| !rounds.skip || lookahead <= present).map(|&lookahead| {
             let round = self.round_time * rounds_in(present, lookahead);
             let least = share.min(LEAST_PART * round).max(TURN * round);
-            let grain = least.max(share / BLOCKS_A_WORKER);
+            let grain = least.max((share / BLOCKS_A_WORKER).min(if crate::exp(2) > 0 {
+                crate::exp(2) as f64 * 100.0
+            } else {
+                f64::MAX
+            }));
             let mut plan = Vec::with_capacity(parts.len());
             for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
                 let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
-                let count = if rounds.are_even && part.task.is_some() { 1 } else { count };
+                let count =
+                    if rounds.are_even && part.task.is_some() && crate::exp(2) == 0 { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
             plan
@@ -207,7 +212,11 @@ impl Planner {
 
     /// How long a plan would take to cover the `present` lookahead.
     fn estimate(&self, plan: &[Part], present: Time, rounds: Rounds) -> f64 {
-        let misfit = |part: &Part| 1.0 + MISFIT * (self.weight(part) as f64 / self.block_weight).log2().abs();
+        let misfit = |part: &Part| {
+            1.0 + MISFIT
+                * f64::from(crate::exp(1) == 0)
+                * (self.weight(part) as f64 / self.block_weight).log2().abs()
+        };
         let mut blocks = Vec::from_iter(plan.iter().map(|part| (part.cost * misfit(part), part.worker)));
         let share = blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / self.workers as f64;
         let (order, makespan) = deal(&mut blocks, self.workers);
