@@ -11,6 +11,11 @@ impl<M: Model> Turn<'_, M> {
         if self.block.history.is_empty() && !self.block.is_short_of_memory() {
             return;
         }
+        if self.block.is_settling {
+            // An idle LP may have run so far ahead that waiting for it would take thousands of rounds.
+            self.roll_all_back(self.plan.horizon);
+            self.cancel_unconfirmed();
+        }
         self.commit_final_events();
         let keeps_snapshots = self.plan.runs_ahead() && !self.block.is_short_of_memory();
         if !keeps_snapshots || self.block.history.is_sweep_due() {

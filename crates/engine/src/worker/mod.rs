@@ -446,6 +446,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
+        balancer.set_advancing(self.model.advancer().is_some());
         if balancer.note_round(report.processed, report.window.work)
             || balancer.postponed.is_some() && plan.mode.long_window().is_none()
         {

@@ -70,7 +70,7 @@ impl<M: Model> Review<'_, M> {
                 .all(|task| tasks.get(task).block().bytes() as u64 <= memory.0 / 2)
     }
 
-    /// Stops the speculation of the blocks that a plan replaces, until the next review. Says whether none has any left.
+    /// Has the blocks that a plan replaces undo their speculation, and do none until the next review. Says whether none has any left.
     fn settle(&mut self, planned: &[Part]) -> bool {
         let Closing { control, tasks, .. } = &mut self.round;
         let mut is_settled = true;

@@ -28,7 +28,7 @@ use crate::slices::foresight;
 /// An output's queue is fetched so many outputs ahead.
 const AHEAD: usize = 3;
 /// With more outputs than this for each frame, it is quicker to route the frames twice than to fetch all outputs.
-const FEW_FRAMES: usize = 4;
+const FEW_FRAMES: usize = 2;
 
 /// Packets take no longer than this on a link whose output is calm, so sums of their times can't overflow.
 const LONGEST_CALM: Time = Time(1 << 36);
@@ -66,8 +66,8 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let interval = self.records.interval_from(cx.now(), network);
-        if self.may_go_by_output(frames.len(), network) {
+        if self.may_go_by_output(frames.len(), through - cx.now(), network) {
+            let interval = self.records.interval_from(cx.now(), network);
             let is_sound =
                 !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
             if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
@@ -81,11 +81,22 @@ impl Switch {
         self.advance_in_order(frames, through, network, cx)
     }
 
+    /// For a call with so many `frames` that lasts for this `span`.
     #[inline(always)]
-    fn may_go_by_output(&mut self, frames: usize, network: &Network) -> bool {
-        let is_independent = self.derived.is_independent.unwrap_or_else(|| self.is_independent(network));
-        self.derived.is_independent = Some(is_independent);
-        is_independent && (self.derived.is_carefree || self.look_for_care(frames))
+    fn may_go_by_output(&mut self, frames: usize, span: Time, network: &Network) -> bool {
+        let least_span = self.derived.least_span.unwrap_or_else(|| self.least_span(network));
+        self.derived.least_span = Some(least_span);
+        span >= least_span && (self.derived.is_carefree || self.look_for_care(frames))
+    }
+
+    /// A shorter call has too few packets for each output to pay for finding them. It is never if the outputs are not independent.
+    #[cold]
+    fn least_span(&self, network: &Network) -> Time {
+        let quickest = self.ports().map(|(_, port, _)| port.usual(network).full.length).min();
+        let tenths: u64 = std::env::var("K").map_or(20, |v| v.parse().unwrap());
+        quickest
+            .filter(|_| self.is_independent(network))
+            .map_or(Time::MAX, |length| Time(length.0.saturating_mul(tenths) / 10))
     }
 
     #[cold]
@@ -200,6 +211,11 @@ impl Switch {
                 let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
                 (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
                 let (frames, port) = (&mut lanes.packets(id.index()), &self.ports[id.index()]);
+                if port.free_at > through && frames.iter().all(Packets::is_empty) {
+                    cold_path();
+                    (due, listed) = (due.min(port.departure().unwrap_or(Time::MAX)), listed | bit);
+                    continue;
+                }
                 let was_draining = frames[0].is_empty() & (port.waiting > 0);
                 let alike = match &mut alike {
                     Some(alike) if alike.link == (port.link, port.far) => alike,
@@ -277,7 +293,7 @@ impl Switch {
                 0
             };
             let tally = &mut Tally { interval, known, peaks: [0; 2], marked: 0 };
-            taken = calm::run((port, queue, totals), (frames, class), (terms, tally), &mut outbox);
+            taken = calm::run(port, (queue, totals, class), frames, terms, tally, &mut outbox);
             sent = outbox.close();
             queue.release_spare();
             if tally.peaks != [0; 2] || tally.marked > 0 {

@@ -12,7 +12,7 @@ use std::hint::{cold_path, select_unpredictable};
 use warpsim_model::{Header, Outbox, Packets, Time};
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Limits;
-use warpsim_net_design::transit::UsualTransits;
+use warpsim_net_design::transit::{Transit, UsualTransits};
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
 use super::control::is_turn_of_data;
@@ -49,7 +49,11 @@ struct Gauge<'a, 'p> {
 }
 
 /// How far the data has got.
-struct Progress {
+struct Progress<'a, 'p> {
+    data: &'a Packets<'p>,
+    /// That of a full packet, and the bytes of a packet's header.
+    full: Transit,
+    header: u32,
     /// How many of the new packets have left, and the bytes of all data that has.
     left: usize,
     gone: u32,
@@ -65,11 +69,13 @@ pub fn pass_control(port: &mut Port, control: &Packets, terms: &Terms, outbox: &
 
 /// Takes an output's `data` of this `class` and its `control` packets, and sends what begins to leave. It stops at the first that is not calm,
 /// and says how many of each it has taken.
-#[inline(always)]
+#[inline(never)]
 pub fn run<'p>(
-    (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
-    ([data, control], class): (&[Packets<'p>; 2], u8),
-    (terms, tally): (&Terms<'p>, &mut Tally),
+    port: &mut Port,
+    (queue, totals, class): (&mut Queue, &mut Totals, u8),
+    [data, control]: &[Packets<'p>; 2],
+    terms: &Terms<'p>,
+    tally: &mut Tally,
     outbox: &mut Outbox,
 ) -> [usize; 2] {
     let (full, least) = (terms.usual.full.bytes, terms.limits.marking.least().min(tally.known));
@@ -79,7 +85,14 @@ pub fn run<'p>(
         None => -((port.waiting - least).div_ceil(full) as isize),
     };
     let (mut it, gauge) = (
-        Progress { left: 0, gone: 0, quiet },
+        Progress {
+            data,
+            full: terms.usual.full,
+            header: terms.network.transport.header,
+            left: 0,
+            gone: 0,
+            quiet,
+        },
         &mut Gauge { terms, data, tally, seen: 0, come: port.waiting },
     );
     // Whether data has waited during all of the port's run of control packets.
@@ -112,7 +125,7 @@ pub fn run<'p>(
     [taken, booked]
 }
 
-impl Progress {
+impl Progress<'_, '_> {
     /// Sends the data that begins to leave by the time `limit`, at which the link is free. Of the new packets it sends only
     /// those that `have_come` by then.
     #[inline(always)]
@@ -124,7 +137,7 @@ impl Progress {
         gauge: &mut Gauge,
         outbox: &mut Outbox,
     ) {
-        let (mut free_at, mut last_bytes, data) = (port.free_at, 0, gauge.data);
+        let (mut free_at, mut last_bytes, data) = (port.free_at, 0, self.data);
         if queue.bytes() > 0 {
             let (mut count, before) = (0, self.gone);
             for frame in queue.iter() {
@@ -158,17 +171,17 @@ impl Progress {
         gauge: &mut Gauge,
         outbox: &mut Outbox,
     ) -> (Time, u32) {
-        let Terms { usual, network, .. } = *gauge.terms;
-        let may_be_long = self.quiet < gauge.data.len() as isize
-            && gauge.data.time_of(self.quiet as usize).is_none_or(|time| time < start);
+        let may_be_long = self.quiet < self.data.len() as isize
+            && self.data.time_of(self.quiet as usize).is_none_or(|time| time < start);
         let is_marked = may_be_long && {
             cold_path();
             gauge.marks(port, self.left, start, self.gone)
         };
-        let (bytes, mut transit) = (Frame::read(0, header).payload() + network.transport.header, usual.full);
+        let (bytes, mut transit) = (Frame::read(0, header).payload() + self.header, self.full);
         if bytes != transit.bytes {
             cold_path();
-            (transit, self.quiet) = (port.transit(bytes, &usual.full, network), self.quiet - 1);
+            (transit, self.quiet) =
+                (port.transit(bytes, &gauge.terms.usual.full, gauge.terms.network), self.quiet - 1);
         }
         outbox.send(Time(start.0 + transit.flight.0), header, Frame::through_switch(header, is_marked));
         (self.gone, self.quiet) = (self.gone + bytes, self.quiet + 1);

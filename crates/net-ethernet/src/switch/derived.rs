@@ -1,6 +1,6 @@
 //! What follows from the rest of a switch. It is not saved, and changes nothing that the switch does.
 
-use warpsim_model::Portable;
+use warpsim_model::{Portable, Time};
 use warpsim_net_design::wire::frame::{Flag, Frame};
 
 use super::agenda::Agenda;
@@ -10,7 +10,8 @@ use crate::port::Port;
 #[derive(Default, Portable)]
 pub struct Derived {
     agenda: Option<Agenda>,
-    pub is_independent: Option<bool>,
+    /// The shortest call that it takes [by output](super::by_output).
+    pub least_span: Option<Time>,
     pub has_dead_ports: Option<bool>,
     /// Whether no frame that waits [needs care](needs_care). If that is not known, it is looked into after so many more frames.
     pub is_carefree: bool,

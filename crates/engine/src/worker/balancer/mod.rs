@@ -103,6 +103,12 @@ impl Balancer {
         }
     }
 
+    /// Tells it whether the model's LPs are [advanced](warpsim_model::Advance).
+    #[inline]
+    pub fn set_advancing(&mut self, is_advancing: bool) {
+        self.planner.is_advancing = is_advancing && crate::exp(1) == 0;
+    }
+
     /// Whether the blocks are as they would be for one worker.
     #[inline]
     pub fn is_merged(&self) -> bool {
@@ -137,7 +143,7 @@ impl Balancer {
         self.waited +=
             (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
         let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64;
-        is_due && self.workers > 1 && !self.parts.is_empty()
+        is_due && (self.workers > 1 || self.planner.is_advancing) && !self.parts.is_empty()
     }
 
     /// Begins a review at the time `now`. `work_of` gives the events of a block's task since the last,
@@ -153,6 +159,7 @@ impl Balancer {
         if most as f64 > SURGE * std::mem::replace(&mut self.usual_most, most) as f64 {
             self.backoff = 1;
         }
+        self.planner.clock += self.rounds;
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
         let kind = Rounds {
             are_even: self.most - self.share < self.share / EVEN,
@@ -198,6 +205,9 @@ impl Balancer {
     /// Takes a plan that has been carried out, so that each of its blocks has a task.
     pub fn adopt(&mut self, mut plan: Vec<Part>) {
         let lookahead = self.planner.lookahead_of(&plan);
+        if self.unmerged.is_none() && !self.wants_merged {
+            self.planner.note_cuts(&self.parts, &plan);
+        }
         let rounds = planner::rounds_in(self.lookahead, lookahead);
         plan.iter_mut().for_each(|part| (part.cost, part.peak) = (part.cost / rounds, part.peak / rounds));
         self.unmerged = Some(std::mem::replace(&mut self.parts, plan)).filter(|_| self.wants_merged);

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use warpsim_model::{Segment, Time};
 
+use super::EVENT_TIME;
 use super::queues::deal;
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
@@ -21,6 +22,10 @@ const LEAST_PART: f64 = 4.0;
 /// How much more a block's events cost for each factor of two between its weight and the ideal weight. A large block
 /// outgrows the cache, and a small one sends more of its events by mail.
 const MISFIT: f64 = 0.05;
+/// An event that is advanced adds so much to its block's weight, since all of a quantum's lie in the cache at once, with their queues.
+const ADVANCED_WEIGHT: f64 = 3.0;
+/// A cut that is made again is kept for so many times as long as it has been known.
+const PATIENCE: u64 = 8;
 /// How much more all events cost in rounds that are shorter than they could be, since a block then has less to do each
 /// time that it is brought into the cache.
 const SHORT_ROUNDS: f64 = 1.1;
@@ -61,6 +66,9 @@ struct Seam {
     lp: u32,
     weight: u64,
     lookahead: Time,
+    /// The round in which a block was first split here, and the one before which its sides are not merged for being cold.
+    first_cut: Option<u64>,
+    kept_until: u64,
 }
 
 pub(super) struct Planner {
@@ -74,6 +82,9 @@ pub(super) struct Planner {
     block_weight: f64,
     round_time: f64,
     short_rounds: f64,
+    pub is_advancing: bool,
+    /// How many rounds there have been.
+    pub clock: u64,
 }
 
 /// How many rounds of the `new` lookahead cover one of the `old`.
@@ -94,8 +105,11 @@ pub(in crate::worker) fn starting_at(parts: &[Part], lp: u32) -> Option<&Part> {
 
 impl Planner {
     pub fn new(layout: &[Segment], plan: &HostPlan, tuning: &Tuning) -> Self {
-        let (mut seams, mut lp, mut weight) =
-            (vec![Seam { lp: 0, weight: 0, lookahead: plan.host_lookahead }], 0, 0);
+        let (mut seams, mut lp, mut weight) = (
+            vec![Seam { lp: 0, weight: 0, lookahead: plan.host_lookahead, first_cut: None, kept_until: 0 }],
+            0,
+            0,
+        );
         for segment in layout {
             (lp, weight) = (lp + segment.lps, weight + u64::from(segment.weight.max(1)));
             let same_place = seams.pop_if(|last| last.lp == lp).map_or(Time::ZERO, |last| last.lookahead);
@@ -103,6 +117,8 @@ impl Planner {
                 lp,
                 weight,
                 lookahead: segment.lookahead.max(same_place).min(plan.host_lookahead),
+                first_cut: None,
+                kept_until: 0,
             });
         }
         let mut lookaheads = Vec::from_iter(seams.iter().map(|seam| seam.lookahead));
@@ -116,6 +132,8 @@ impl Planner {
             heaviest: 0,
             block_weight: plan.block_weight.max(1) as f64,
             round_time,
+            is_advancing: false,
+            clock: 0,
             short_rounds: if plan.has_peers() { SHORT_ROUNDS_IN_A_CLUSTER } else { SHORT_ROUNDS },
         };
         let weight: u64 = plan.lps().into_iter().map(|lps| planner.weight(&planner.part(lps, 0, 0))).sum();
@@ -129,6 +147,37 @@ impl Planner {
         Part { lps, ends, task: Some(task), worker, cost: 0.0, peak: 0.0 }
     }
 
+    /// Takes note of the cuts that a `plan` adds to the `old` ones. A load that has come back once, as in a pipeline, will come again, and
+    /// should find its blocks ready.
+    pub fn note_cuts(&mut self, old: &[Part], plan: &[Part]) {
+        for part in plan.iter().filter(|part| starting_at(old, part.lps.start).is_none()) {
+            let seam = &mut self.seams[part.ends[0]];
+            seam.kept_until =
+                self.clock + PATIENCE * (self.clock - *seam.first_cut.get_or_insert(self.clock));
+            if crate::exp(3) == 1 {
+                seam.kept_until = 0
+            }
+            if crate::exp(3) == 2 {
+                seam.kept_until = u64::MAX
+            }
+        }
+    }
+
+    /// The weight of the events of a block that has this `cost` in a round.
+    fn weight_of_events(&self, cost: f64) -> f64 {
+        if self.is_advancing {
+            (if crate::exp(2) > 0 { crate::exp(2) as f64 } else { ADVANCED_WEIGHT }) * cost
+                / EVENT_TIME as f64
+        } else {
+            0.0
+        }
+    }
+
+    /// A block's weight with that, as a multiple of the ideal.
+    fn size(&self, part: &Part) -> f64 {
+        (self.weight(part) as f64 + self.weight_of_events(part.cost)) / self.block_weight
+    }
+
     /// A better plan than `parts`, whose rounds cover `present`, and the time that it would save in one of those.
     pub fn improve(&self, parts: &[Part], present: Time, rounds: Rounds) -> Option<(Vec<Part>, f64)> {
         let share = parts.iter().map(|part| part.cost).sum::<f64>() / self.workers as f64;
@@ -139,17 +188,14 @@ impl Planner {
         let plans = nearby.filter(|&&lookahead| !rounds.skip || lookahead <= present).map(|&lookahead| {
             let round = self.round_time * rounds_in(present, lookahead);
             let least = share.min(LEAST_PART * round).max(TURN * round);
-            let grain = least.max((share / BLOCKS_A_WORKER).min(if crate::exp(2) > 0 {
-                crate::exp(2) as f64 * 100.0
-            } else {
-                f64::MAX
-            }));
+            // A lone worker has nobody to wait for.
+            let grain = if self.workers > 1 { least.max(share / BLOCKS_A_WORKER) } else { f64::MAX };
             let mut plan = Vec::with_capacity(parts.len());
             for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
-                let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
+                let for_cache = self.size(&part).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
-                let count =
-                    if rounds.are_even && part.task.is_some() && crate::exp(2) == 0 { 1 } else { count };
+                let is_crowded = self.weight_of_events(part.cost) > self.block_weight;
+                let count = if rounds.are_even && part.task.is_some() && !is_crowded { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
             plan
@@ -173,8 +219,10 @@ impl Planner {
     fn merge(&self, parts: &[Part], grain: f64, heaviest: u64, lookahead: Time) -> Vec<Part> {
         let mut merged = parts.to_vec();
         merged.dedup_by(|next, last| {
-            let is_cold =
-                last.peak + next.peak < 1.2 * grain && self.weight(last) + self.weight(next) <= heaviest;
+            let is_cold = last.peak + next.peak < 1.2 * grain
+                && self.weight(last) + self.weight(next) <= heaviest
+                && self.weight_of_events(last.peak + next.peak) <= self.block_weight
+                && (self.seams[next.ends[0]].kept_until <= self.clock || grain == f64::INFINITY);
             let joins =
                 last.ends[1] == next.ends[0] && (is_cold || self.seams[next.ends[0]].lookahead < lookahead);
             if joins {
@@ -212,16 +260,13 @@ impl Planner {
 
     /// How long a plan would take to cover the `present` lookahead.
     fn estimate(&self, plan: &[Part], present: Time, rounds: Rounds) -> f64 {
-        let misfit = |part: &Part| {
-            1.0 + MISFIT
-                * f64::from(crate::exp(1) == 0)
-                * (self.weight(part) as f64 / self.block_weight).log2().abs()
-        };
+        let misfit = |part: &Part| 1.0 + MISFIT * self.size(part).log2().abs();
         let mut blocks = Vec::from_iter(plan.iter().map(|part| (part.cost * misfit(part), part.worker)));
         let share = blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / self.workers as f64;
         let (order, makespan) = deal(&mut blocks, self.workers);
         // Costs vary from round to round, so workers finish half a block apart however well they are dealt.
-        let tail = order.first().map_or(0.0, |&costliest| blocks[costliest].0 / 2.0);
+        let tail =
+            order.first().filter(|_| self.workers > 1).map_or(0.0, |&costliest| blocks[costliest].0 / 2.0);
         let overhead = self.round_time * (1.0 + TURN * plan.len() as f64 / self.workers as f64);
         let lookahead = if rounds.skip { present } else { self.lookahead_of(plan) };
         let handicap = if self.lookaheads.last() == Some(&lookahead) { 1.0 } else { self.short_rounds };
