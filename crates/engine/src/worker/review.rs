@@ -50,12 +50,12 @@ impl<M: Model> Review<'_, M> {
                 gvt >= c.plan.horizon
             );
         }
-        if let Some(planned) = planned
-            && self.has_room_for(&planned)
-            && self.settle(&planned)
-            && gvt >= self.round.control.plan.horizon
-        {
-            self.recut(planned)?;
+        if let Some(planned) = planned.filter(|planned| self.has_room_for(planned)) {
+            if self.settle(&planned) && gvt >= self.round.control.plan.horizon {
+                self.recut(planned)?;
+            } else if self.pool.links.is_empty() {
+                self.round.control.balancer.try_again(planned);
+            }
         }
         self.deal();
         Ok(())

@@ -34,6 +34,8 @@ const EMPTY_BLOCK: u64 = 1024;
 const PEAK_DECAY: f64 = 0.9;
 /// A worker with so many times what the busiest usually has in a round calls for help.
 const OVERLOAD: usize = 3;
+/// A plan is tried in so many rounds at most.
+const MOST_TRIES: u32 = 8;
 /// About what an idle block's turn takes.
 const IDLE_TURN: f64 = 100.0;
 
@@ -42,8 +44,10 @@ pub(super) struct Balancer {
     pub parts: Vec<Part>,
     /// The least delay between two of them.
     pub lookahead: Time,
-    /// A plan that waits for a round outside any long window.
+    /// A plan that waits for a round outside any long window, or for its blocks to settle.
     pub postponed: Option<Vec<Part>>,
+    /// How often the last review's plan has found its blocks unsettled.
+    tries: u32,
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
@@ -84,6 +88,7 @@ impl Balancer {
             parts,
             lookahead,
             postponed: None,
+            tries: 0,
             unmerged: None,
             wants_merged: false,
             overload: usize::MAX,
@@ -165,7 +170,7 @@ impl Balancer {
             are_even: self.most - self.share < self.share / EVEN,
             skip: needed as f64 > SKIPPING * rounds && self.lookahead > Time::ZERO,
         };
-        (self.waited, self.most, self.share) = (0, 0, 0);
+        (self.waited, self.most, self.share, self.tries) = (0, 0, 0, 0);
         let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
         // Measured times only scale a block's events relative to those of other blocks. A block that was never timed
         // gets the mean.
@@ -200,6 +205,12 @@ impl Balancer {
         }
         self.backoff = 1;
         Some(plan)
+    }
+
+    /// Takes back a plan whose blocks have yet to settle. A new one might replace others, which would have to settle in their turn.
+    pub fn try_again(&mut self, plan: Vec<Part>) {
+        self.tries += 1;
+        self.postponed = (self.tries < MOST_TRIES).then_some(plan);
     }
 
     /// Takes a plan that has been carried out, so that each of its blocks has a task.
