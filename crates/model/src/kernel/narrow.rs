@@ -32,12 +32,6 @@ impl Address {
         Self(self.0 | (time.0 % REACH.0))
     }
 
-    /// The same time at another LP and port.
-    #[inline(always)]
-    pub(crate) fn diverted(self, to: LpId, port: u16) -> Self {
-        Self::new(Time(self.0), to, port)
-    }
-
     /// How long after the `base` it is due.
     #[inline(always)]
     pub fn since(self, base: Time) -> Time {

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
-use super::{Buckets, EarlyCredits, LpSpan, Neighbours, REACH, RING, STAGES, Spacing, list_of};
+use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
 use crate::wires::outbox::Outgoing;
 use crate::{Envelope, Link, LpId, Time};
 
@@ -130,14 +130,12 @@ impl<E: Copy> Quantum<E> {
         self.too_soon[link.kind()].is_passed_by(delay)
     }
 
-    /// The LPs to which a send is routine, of a sender that has these `neighbours`. It says nothing of downlinks.
+    /// A bit for each class of link over which it is.
     #[inline(always)]
-    pub(crate) fn routine_within(&self, delay: Time, neighbours: &Neighbours) -> LpSpan {
-        match [0, 1, 2].map(|class| self.too_soon[class * STAGES].is_passed_by(delay)) {
-            [true, true, true] => (0..u32::MAX).into(),
-            [false, true, true] => neighbours.near,
-            _ => LpSpan::default(),
-        }
+    pub(crate) fn routine_classes(&self, delay: Time) -> u8 {
+        (0..=DOWNLINK).fold(0, |classes, class| {
+            classes | u8::from(self.too_soon[class * STAGES].is_passed_by(delay)) << class
+        })
     }
 
     /// The same for an event that an LP schedules for itself.

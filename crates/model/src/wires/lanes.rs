@@ -2,6 +2,8 @@
 //!
 //! A *lane* has two *tracks*, such as one for data and one for control, which are sorted apart.
 
+use std::ops::Range;
+
 use super::packets::{Packet, PacketRoom, packet_of};
 use crate::kernel::{Arrival, Stub, sort_tracks};
 use crate::{Packets, Time};
@@ -18,16 +20,28 @@ pub(super) struct LaneRoom {
     /// The tracks that have packets, and a bit for each of their lanes.
     listed: Vec<u32>,
     used: Vec<u64>,
-    /// The packets for which their tracks had no room, by the numbers of those; and then all of one lane's.
+    /// The packets for which their tracks had no room, by the numbers of those; and then all of such tracks' packets.
     overflow: Vec<(usize, Stub)>,
-    long: [Vec<Stub>; 2],
+    long: Vec<Stub>,
+    /// Each of those tracks, and where its packets begin.
+    long_starts: Vec<(usize, usize)>,
 }
 
 /// Packets that have been [dealt out](Packets::deal).
 pub struct Lanes<'a> {
     arrivals: &'a [Arrival],
     base: Time,
-    room: &'a mut LaneRoom,
+    counts: &'a [[u32; 2]],
+    stubs: &'a [[[Stub; ROOM]; 2]],
+    room: &'a LaneRoom,
+}
+
+/// The packets of one of a lane's tracks, in their order.
+#[derive(Clone, Copy)]
+pub struct Track<'a> {
+    arrivals: &'a [Arrival],
+    base: Time,
+    stubs: &'a [Stub],
 }
 
 impl Packets<'_> {
@@ -58,7 +72,8 @@ impl Packets<'_> {
         }
         room.sort(tracks, *length);
         self.stubs = &mut [];
-        Some(Lanes { arrivals, base, room })
+        let (counts, stubs) = (&room.counts.as_chunks().0[..lanes], &room.stubs.as_chunks().0[..lanes]);
+        Some(Lanes { arrivals, base, counts, stubs, room })
     }
 }
 
@@ -102,49 +117,99 @@ impl LaneRoom {
             sort_tracks(&mut self.stubs, counts, &listed[..several], length);
         }
         if !self.overflow.is_empty() {
-            self.overflow.sort_unstable();
+            self.join_long_tracks();
         }
     }
 
     #[cold]
-    fn long_lane(&mut self, lane: usize) -> [&mut [Stub]; 2] {
-        for (track, long) in (2 * lane..).zip(&mut self.long) {
-            let rest = &self.overflow[self.overflow.partition_point(|&(other, _)| other < track)..];
-            long.clear();
-            long.extend(
-                self.stubs[track]
-                    .iter()
-                    .chain(rest.iter().map(|(_, stub)| stub))
-                    .take(self.counts[track] as usize),
-            );
+    fn join_long_tracks(&mut self) {
+        self.overflow.sort_unstable();
+        self.long.clear();
+        self.long_starts.clear();
+        for rest in self.overflow.chunk_by(|one, next| one.0 == next.0) {
+            let (track, start) = (rest[0].0, self.long.len());
+            self.long.extend(self.stubs[track].iter().chain(rest.iter().map(|(_, stub)| stub)));
             // It has two runs, which this merges.
-            long.sort();
+            self.long[start..].sort();
+            self.long_starts.push((track, start));
         }
-        self.long.each_mut().map(Vec::as_mut_slice)
+    }
+
+    #[cold]
+    fn long_track(&self, track: usize) -> &[Stub] {
+        let (_, start) = self.long_starts[self.long_starts.partition_point(|&(other, _)| other < track)];
+        &self.long[start..][..self.counts[track] as usize]
     }
 }
 
-impl Lanes<'_> {
+impl<'a> Lanes<'a> {
     /// A bit for each lane that has packets, 64 to a word.
     #[inline(always)]
     pub fn used(&self) -> &[u64] {
         &self.room.used
     }
 
-    /// The packets of a lane's two tracks, each in their order.
+    /// The packets of a lane's two tracks.
     #[inline(always)]
-    pub fn packets(&mut self, lane: usize) -> [Packets<'_>; 2] {
-        let (arrivals, base) = (self.arrivals, self.base);
-        let counts = self.room.counts.as_chunks::<2>().0[lane].map(|count| count as usize);
-        let [first, second] = if counts[0].max(counts[1]) <= ROOM {
-            let [first, second] = &mut self.room.stubs.as_chunks_mut().0[lane];
-            [&mut first[..counts[0]], &mut second[..counts[1]]]
-        } else {
-            self.room.long_lane(lane)
+    pub fn packets(&self, lane: usize) -> [Track<'a>; 2] {
+        let Self { arrivals, base, counts, stubs, room } = *self;
+        let track = |nth: usize| {
+            let stubs = stubs[lane][nth].get(..counts[lane][nth] as usize);
+            Track { arrivals, base, stubs: stubs.unwrap_or_else(|| room.long_track(2 * lane + nth)) }
         };
-        [
-            Packets { arrivals, stubs: first, base, room: None },
-            Packets { arrivals, stubs: second, base, room: None },
-        ]
+        [track(0), track(1)]
+    }
+}
+
+impl<'a> Track<'a> {
+    /// Whether it has none.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.stubs.is_empty()
+    }
+
+    /// Looks at the `nth`.
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> Option<Packet<'a>> {
+        self.stubs.get(nth).map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
+    /// When that comes.
+    #[inline(always)]
+    pub fn time_of(&self, nth: usize) -> Option<Time> {
+        self.stubs.get(nth).map(|stub| stub.time(self.base))
+    }
+
+    /// What compares as the `nth` does with any other packet of its call, in either track. If there is none, it is above them all.
+    #[inline(always)]
+    pub fn rank_of(&self, nth: usize) -> Stub {
+        self.stubs.get(nth).copied().unwrap_or(Stub::LAST)
+    }
+
+    /// Those at some `places`.
+    #[inline(always)]
+    pub fn among(self, places: Range<usize>) -> Self {
+        Self { stubs: &self.stubs[places], ..self }
+    }
+}
+
+impl<'a> Iterator for Track<'a> {
+    type Item = Packet<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Packet<'a>> {
+        self.stubs.split_off_first().map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
+    #[inline(always)]
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.stubs.len(), Some(self.stubs.len()))
+    }
+}
+
+impl ExactSizeIterator for Track<'_> {
+    #[inline(always)]
+    fn len(&self) -> usize {
+        self.stubs.len()
     }
 }

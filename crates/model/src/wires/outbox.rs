@@ -1,13 +1,10 @@
 //! Sending packets by writing them one after another, for the engine to deal out when the stage ends.
 //!
-//! That takes the fewest instructions for a packet that leaves its block, as most between switches do. An [outlet](crate::Outlet)
-//! is quicker for one that stays.
-
-use std::ops::Range;
+//! That takes the fewest instructions where each of many ports sends a few packets, most of which leave the block.
 
 use zerocopy::FromZeros;
 
-use crate::kernel::{Address, Arrival, Narrow};
+use crate::kernel::{Address, Arrival, LpSpan, Narrow, STAGES};
 use crate::{Context, Header, Link, LpId, Model, PORTS, Time};
 
 /// All that has been sent in this way in one stage of a quantum.
@@ -15,6 +12,8 @@ use crate::{Context, Header, Link, LpId, Model, PORTS, Time};
 pub struct Outgoing {
     room: Vec<Arrival>,
     count: usize,
+    /// Whether the last outbox has taken a packet for an LP that it may not be routine to send to.
+    has_strays: bool,
 }
 
 impl Outgoing {
@@ -36,82 +35,52 @@ impl Outgoing {
     }
 }
 
-/// For speed only: takes [packets](crate::Wires::send_packet) for one port, which are due by some time.
+/// For speed only: takes [packets](crate::Wires::send_packet) that have some least delay, port by port.
 pub struct Outbox<'a> {
-    room: &'a mut [Arrival],
-    /// Where its own packets begin and end there. The `count` follows when it is [closed](Self::close).
-    own: Range<usize>,
-    count: &'a mut usize,
-    address: Address,
-    least: Time,
-    latest: Time,
+    outgoing: &'a mut Outgoing,
+    /// A bit for each class of link on which that delay is routine, and the switches to which it is.
+    classes: u8,
+    reach: LpSpan,
+    narrow_before: Time,
 }
 
-/// The packets of an outbox that has been closed.
-pub struct Sent {
-    places: Range<usize>,
-    least: Time,
+/// Takes an outbox's packets for one port, which are due by some time.
+pub struct Batch<'a> {
+    room: &'a mut [Arrival],
+    /// The place of its next packet. The `count` follows when it is [closed](Self::close).
+    next: usize,
+    count: &'a mut usize,
+    has_strays: &'a mut bool,
+    address: Address,
+    latest: Time,
+    reach: LpSpan,
 }
 
 impl<M: Model> Context<'_, M> {
-    /// An outbox for so many packets at `most`, on the terms of an [outlet](Self::outlet).
+    /// Lends `work` an outbox for packets that take the `least` delay or more.
     #[inline(always)]
-    pub fn outbox(
-        &mut self,
-        (link, port): (Link, u16),
-        most: usize,
-        [least, latest]: [Time; 2],
-    ) -> Option<Outbox<'_>> {
+    pub fn with_outbox<T>(&mut self, least: Time, work: impl FnOnce(Outbox) -> T) -> T {
         let quantum = &mut self.effects.quantum;
-        if !(quantum.is_routine(least, link) && latest < quantum.narrow_before && port < PORTS) {
-            return None;
+        let (classes, narrow_before) = (quantum.routine_classes(least), quantum.narrow_before);
+        let reach = match classes & 0b111 {
+            0b111 => (0..u32::MAX).into(),
+            0b110 => self.counters.neighbours.near,
+            _ => LpSpan::default(),
+        };
+        let first = quantum.outgoing.count;
+        let result = work(Outbox { outgoing: &mut quantum.outgoing, classes, reach, narrow_before });
+        if quantum.outgoing.has_strays {
+            self.send_in_envelopes(first, least);
         }
-        let outgoing = &mut quantum.outgoing;
-        if outgoing.room.len() < outgoing.count + most {
-            outgoing.grow(most);
-        }
-        let (Outgoing { room, count }, address) = (outgoing, Address::new(Time::ZERO, link.lp(), port));
-        Some(Outbox { room, own: *count..*count, count, address, least, latest })
+        result
     }
 
-    /// Shows `divert` each of the packets that have just been `sent`, with its time. It may amend the packet, and may name a
-    /// [switch](Model::is_switch) and a port to which it is to go instead.
-    #[inline(always)]
-    pub fn divert(
-        &mut self,
-        Sent { places, least }: Sent,
-        mut divert: impl FnMut(&mut Header, Time) -> Option<(LpId, u16)>,
-    ) {
-        let quantum = &mut self.effects.quantum;
-        let (reach, base, mut is_routine) =
-            (quantum.routine_within(least, &self.counters.neighbours), quantum.base, true);
-        for packet in &mut quantum.outgoing.room[places.clone()] {
-            let time = packet.address.time(base);
-            if let Some((switch, port)) = divert(&mut packet.header, time) {
-                debug_assert!(
-                    self.model.is_switch(switch),
-                    "a packet was diverted to an LP that is no switch"
-                );
-                packet.address = packet.address.diverted(switch, port);
-                if !reach.holds(switch) || port >= PORTS {
-                    std::hint::cold_path();
-                    assert!(port < PORTS, "a packet was diverted to a port whose number is too high");
-                    is_routine = false;
-                }
-            }
-        }
-        if !is_routine {
-            self.send_in_envelopes(Sent { places, least });
-        }
-    }
-
-    /// Takes them out again, so that the engine checks each one's delay.
+    /// Takes the packets from the `first` on out again, so that the engine checks each one's delay.
     #[cold]
-    fn send_in_envelopes(&mut self, Sent { places, least }: Sent) {
-        let (quantum, first) = (&mut self.effects.quantum, places.start);
-        assert!(places.end == quantum.outgoing.count, "packets were diverted after others had been sent");
-        quantum.outgoing.count = first;
-        for place in places {
+    fn send_in_envelopes(&mut self, first: usize, least: Time) {
+        let outgoing = &mut self.effects.quantum.outgoing;
+        outgoing.has_strays = false;
+        for place in first..std::mem::replace(&mut outgoing.count, first) {
             let envelope = self.effects.quantum.outgoing.room[place].widen(self.effects.quantum.base);
             self.effects.send(envelope.key.time() - least, envelope);
         }
@@ -119,20 +88,49 @@ impl<M: Model> Context<'_, M> {
 }
 
 impl Outbox<'_> {
-    /// Has a packet come at this `time`. The `header` is copied, and the copy amended.
+    /// A batch of so many packets at `most` for a `port` of the LP that the link leads to, which are due by the `latest` time. There is
+    /// none unless the engine is running safe events, and all such sends are routine.
     #[inline(always)]
-    pub fn send(&mut self, time: Time, header: &Header, amend: impl FnOnce(&mut Header)) {
-        assert!(time <= self.latest, "a packet is later than its outbox was made for");
-        let packet = &mut self.room[self.own.end];
-        *packet = Arrival { header: *header, address: self.address.at(time) };
-        amend(&mut packet.header);
-        self.own.end += 1;
+    pub fn batch(&mut self, (link, port): (Link, u16), most: usize, latest: Time) -> Option<Batch<'_>> {
+        if self.classes >> (link.kind() / STAGES) & 1 == 0 || latest >= self.narrow_before || port >= PORTS {
+            return None;
+        }
+        if self.outgoing.room.len() < self.outgoing.count + most {
+            self.outgoing.grow(most);
+        }
+        let (Outgoing { room, count, has_strays }, address) =
+            (&mut *self.outgoing, Address::new(Time::ZERO, link.lp(), port));
+        Some(Batch { room, next: *count, count, has_strays, address, latest, reach: self.reach })
+    }
+}
+
+impl Batch<'_> {
+    /// Has a packet come at this `time`. The `header` is copied, and `amend` is given the copy. It may name a
+    /// [switch](Model::is_switch) and a port to which the packet is to go instead.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        time: Time,
+        header: &Header,
+        amend: impl FnOnce(&mut Header) -> Option<(LpId, u16)>,
+    ) {
+        assert!(time <= self.latest, "a packet is later than its batch was made for");
+        let packet = &mut self.room[self.next];
+        packet.header = *header;
+        let address = amend(&mut packet.header).map_or(self.address, |(switch, port)| {
+            assert!(port < PORTS, "a packet was sent to a port whose number is too high");
+            if !self.reach.holds(switch) {
+                std::hint::cold_path();
+                *self.has_strays = true;
+            }
+            Address::new(Time::ZERO, switch, port)
+        });
+        (packet.address, self.next) = (address.at(time), self.next + 1);
     }
 
     /// Nothing is sent without this.
     #[inline(always)]
-    pub fn close(self) -> Sent {
-        *self.count = self.own.end;
-        Sent { places: self.own, least: self.least }
+    pub fn close(self) {
+        *self.count = self.next;
     }
 }

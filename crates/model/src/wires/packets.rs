@@ -1,7 +1,5 @@
 //! The packets that come to one LP in one [call](crate::Advance::advance).
 
-use std::ops::Range;
-
 use super::lanes::LaneRoom;
 use crate::kernel::{Arrival, Narrow, Stub, are_in_order, sort_stubs};
 use crate::{Header, Time};
@@ -90,27 +88,11 @@ impl<'a> Packets<'a> {
         self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
     }
 
-    /// Only for those of a [lane](crate::Lanes::packets): what compares as the `nth` does with any other of its call, in either
-    /// track. If there is none, it is above them all.
-    #[inline(always)]
-    pub fn rank_of(&self, nth: usize) -> Stub {
-        self.stubs.get(nth).copied().unwrap_or(Stub::LAST)
-    }
-
-    /// Looks at some of them.
-    #[inline(always)]
-    pub fn among(
-        &self,
-        places: Range<usize>,
-    ) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
-        let (arrivals, base) = (self.arrivals, self.base);
-        self.stubs[places].iter().map(move |&stub| packet_of(stub, arrivals, base))
-    }
-
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {
-        self.among(0..self.len())
+        let (arrivals, base) = (self.arrivals, self.base);
+        self.stubs.iter().map(move |&stub| packet_of(stub, arrivals, base))
     }
 }
 

@@ -3,13 +3,13 @@
 //! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
-use warpsim_model::{Header, Link, LpId, Random, Sent, Time};
+use warpsim_model::{Header, Link, LpId, Random, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_topology::packet::Leg;
+use warpsim_net_topology::routing;
 use warpsim_net_topology::topology::slicing::Parent;
-use warpsim_net_topology::{routing, with_homes};
 
 use crate::model::Context;
 use crate::routes;
@@ -76,44 +76,58 @@ fn slice_with_care(
     Some(network.placement.slicing.as_ref()?.address(parent, input, way_down))
 }
 
-/// Has the frames that have just been `sent` to a parent's `input` go to its slices, as far as they will leave by those.
-#[inline(never)]
-pub fn divert(sent: Sent, (parent, input): (&Parent, PortId), network: &Network, cx: &mut Context) {
-    #[cold]
-    #[inline(never)]
-    fn with_care(
-        way: (&Parent, PortId),
-        header: &mut Header,
+/// Where the frames go that a switch sends over one sound link, if that leads to a parent.
+#[derive(Clone, Copy)]
+pub struct Onward<'a> {
+    parent: Option<&'a Parent>,
+    input: PortId,
+    /// Its [plain way](warpsim_net_topology::topology::slicing::Slicing::plain_way). Without one there are no LPs.
+    slices: &'a [LpId],
+    port: PortId,
+}
+
+impl<'a> Onward<'a> {
+    #[inline(always)]
+    pub fn new(parent: Option<&'a Parent>, input: PortId, network: &'a Network) -> Self {
+        let way = parent.and_then(|parent| network.placement.slicing.as_ref()?.plain_way(parent, input));
+        let (slices, port) = way.unwrap_or((&[], input));
+        Self { parent, input, slices, port }
+    }
+
+    /// The slice and its port for the frame that has this `header`, and comes at this `time`, unless it stays with the link's far end. It may
+    /// begin a detour in the `copy` that is sent.
+    #[inline(always)]
+    pub fn slice_for(
+        self,
+        header: &Header,
+        copy: &mut Header,
         time: Time,
         network: &Network,
     ) -> Option<(LpId, u16)> {
+        let (parent, frame) = (self.parent?, || Frame::read(0, header));
+        if self.slices.is_empty() || frame().leg() != Leg::Direct {
+            std::hint::cold_path();
+            return slice_for_any((parent, self.input), copy, time, network);
+        }
+        let child = parent.fork.child_towards(network.placement.home(frame().destination()).0)?;
+        Some((self.slices[child as usize], self.port.0))
+    }
+}
+
+#[inline(never)]
+fn slice_for_any(
+    way: (&Parent, PortId),
+    header: &mut Header,
+    time: Time,
+    network: &Network,
+) -> Option<(LpId, u16)> {
+    let slice = slice_for(way, || Frame::read(0, header), network).unwrap_or_else(|| {
         let mut frame = Frame::read(way.1.0, header);
         let slice = slice_with_care(way, &mut frame, time, network);
         *header = *frame.header_bytes();
-        slice.map(|(slice, port)| (slice, port.0))
-    }
-
-    let Some((slices, port)) = network.placement.slicing.as_ref().and_then(|it| it.plain_way(parent, input))
-    else {
-        return cx.divert(sent, |header, time| {
-            match slice_for((parent, input), || Frame::read(0, header), network) {
-                Some(slice) => slice.map(|(slice, port)| (slice, port.0)),
-                None => with_care((parent, input), header, time, network),
-            }
-        });
-    };
-    let fork = parent.fork;
-    with_homes!(network.placement.numbering, |home| cx.divert(
-        sent,
-        #[inline(always)]
-        |header, time| match Frame::read(0, header).leg() {
-            Leg::Direct => Some((
-                slices[fork.child_towards(home(Frame::read(0, header).destination()).0)? as usize],
-                port.0
-            )),
-            _ => with_care((parent, input), header, time, network),
-        }
-    ));
+        slice
+    });
+    slice.map(|(slice, port)| (slice, port.0))
 }
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.

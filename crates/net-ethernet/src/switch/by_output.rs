@@ -3,58 +3,25 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use std::hint::cold_path;
-
-use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_at, prefetch_one};
+use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, Track, prefetch_at, prefetch_one};
+use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
-use warpsim_net_base::link::LinkKind;
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Buffer;
 use warpsim_net_design::wire::frame::{Frame, Kind};
-use warpsim_net_device::link_layer::link_end::Far;
 use warpsim_net_topology::packet::Leg;
 use warpsim_net_topology::topology::slicing::Slicing;
 use warpsim_net_topology::with_homes;
 
 use super::Switch;
-use super::calm::{self, Tally, Terms};
+use super::calm_outputs::{AHEAD, Round};
 use super::derived::needs_care;
 use super::output::take_first;
 use crate::model::Context;
-use crate::port::Port;
 use crate::routes::Chooser;
-use crate::slices::foresight;
 
-/// An output's queue is fetched so many outputs ahead.
-const AHEAD: usize = 3;
 /// With more outputs than this for each frame, it is quicker to route the frames twice than to fetch all outputs.
 const FEW_FRAMES: usize = 2;
-
-/// Packets take no longer than this on a link whose output is calm, so sums of their times can't overflow.
-const LONGEST_CALM: Time = Time(1 << 36);
-
-/// What is worked out once in a call for the outputs that have one kind of link.
-struct Alike<'a> {
-    link: (LinkKind, Far),
-    terms: Terms<'a>,
-    /// The longest that a packet keeps the link, and its longest flight.
-    length: u64,
-    flight: u64,
-    may_be_calm: bool,
-}
-
-impl<'a> Alike<'a> {
-    #[inline(always)]
-    fn new(port: &Port, [interval, through]: [Time; 2], network: &'a Network) -> Self {
-        let (limits, usual) = (network.ethernet().switch.limits(port.link), port.usual(network));
-        let (length, flight) =
-            (usual.full.length.max(usual.ack.length), usual.full.flight.max(usual.ack.flight));
-        let may_be_calm = length.max(flight) <= LONGEST_CALM
-            && through.saturating_sub(interval) <= network.recording.sample_every;
-        let terms = Terms { through, limits, usual, network };
-        Self { link: (port.link, port.far), terms, length: length.0, flight: flight.0, may_be_calm }
-    }
-}
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -66,37 +33,37 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if self.may_go_by_output(frames.len(), through - cx.now(), network) {
+        if through - cx.now() >= self.least_span(network) && self.may_go_by_output(frames.len(), network) {
             let interval = self.records.interval_from(cx.now(), network);
             let is_sound =
                 !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
             if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
-                self.advance_by_output(lanes, false, [interval, through], network, cx);
+                self.advance_by_output(lanes, &[], [interval, through], network, cx);
                 return Ok(());
-            } else if let Some(lanes) = self.deal_by_rule(frames, network, cx) {
-                self.advance_by_output(lanes, true, [interval, through], network, cx);
+            } else if let Some((lanes, routed)) = self.deal_by_rule(frames, network, cx) {
+                self.advance_by_output(lanes, &routed, [interval, through], network, cx);
                 return Ok(());
             }
         }
         self.advance_in_order(frames, through, network, cx)
     }
 
-    /// For a call with so many `frames` that lasts for this `span`.
+    /// A shorter call has too few packets for each output to pay for finding them.
     #[inline(always)]
-    fn may_go_by_output(&mut self, frames: usize, span: Time, network: &Network) -> bool {
-        let least_span = self.derived.least_span.unwrap_or_else(|| self.least_span(network));
-        self.derived.least_span = Some(least_span);
-        span >= least_span && (self.derived.is_carefree || self.look_for_care(frames))
+    fn least_span(&mut self, network: &Network) -> Time {
+        let span = self.derived.least_span.unwrap_or_else(|| {
+            let lengths = self.ports().map(|(_, port, _)| port.usual(network).full.length);
+            let tenths: u64 = std::env::var("K").map_or(10, |v| v.parse().unwrap());
+            Time(lengths.min().unwrap_or_default().0 * tenths / 10)
+        });
+        *self.derived.least_span.insert(span)
     }
 
-    /// A shorter call has too few packets for each output to pay for finding them. It is never if the outputs are not independent.
-    #[cold]
-    fn least_span(&self, network: &Network) -> Time {
-        let quickest = self.ports().map(|(_, port, _)| port.usual(network).full.length).min();
-        let tenths: u64 = std::env::var("K").map_or(20, |v| v.parse().unwrap());
-        quickest
-            .filter(|_| self.is_independent(network))
-            .map_or(Time::MAX, |length| Time(length.0.saturating_mul(tenths) / 10))
+    #[inline(always)]
+    fn may_go_by_output(&mut self, frames: usize, network: &Network) -> bool {
+        let is_independent = self.derived.is_independent.unwrap_or_else(|| self.is_independent(network));
+        self.derived.is_independent = Some(is_independent);
+        is_independent && (self.derived.is_carefree || self.look_for_care(frames))
     }
 
     #[cold]
@@ -160,18 +127,24 @@ impl Switch {
         }
     }
 
-    /// The same, unless one needs care or has no path.
+    /// The same, unless one needs care or has no path. It also gives a bit for each output that the rule has chosen.
     #[inline(never)]
     fn deal_by_rule<'a>(
         &mut self,
         frames: &'a mut Packets,
         network: &Network,
         cx: &mut Context,
-    ) -> Option<Lanes<'a>> {
-        frames.deal(self.ports.len(), |packet @ (_, port, header)| {
-            let output = self.live_plain_output(&Frame::read(port, header), network);
-            lane(output.or_else(|| Some(self.reroute(packet, network, cx)?.0))?, header)
-        })
+    ) -> Option<(Lanes<'a>, Vec<u64>)> {
+        let mut routed = vec![0; self.ports.len().div_ceil(64)];
+        let lanes = frames.deal(self.ports.len(), |packet @ (_, port, header)| {
+            let output = self.live_plain_output(&Frame::read(port, header), network).or_else(|| {
+                let (output, _) = self.reroute(packet, network, cx)?;
+                routed[output.index() / 64] |= 1 << (output.0 % 64);
+                Some(output)
+            });
+            lane(output?, header)
+        });
+        Some((lanes?, routed))
     }
 
     /// The output that the routing rule gives a frame, and the frame as it leaves that.
@@ -188,159 +161,76 @@ impl Switch {
         Some((self.ask_rule(&mut frame, network, cx)?, frame))
     }
 
-    /// The interval of the time series in which the call begins lasts `through` the first of two times, and the call the second.
-    #[inline(never)]
+    /// The outputs that have a bit in `routed` have frames for which the routing rule was asked.
+    #[inline(always)]
     fn advance_by_output(
         &mut self,
-        mut lanes: Lanes,
-        asks_rule: bool,
-        [interval, through]: [Time; 2],
+        lanes: Lanes,
+        routed: &[u64],
+        times @ [_, through]: [Time; 2],
         network: &Network,
         cx: &mut Context,
     ) {
-        let (mut due, mut alike) = (Time::MAX, None::<Alike>);
-        for nth in 0..lanes.used().len() {
-            let (mut busy, mut listed) =
-                (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
-            let (port_at, mut ahead) =
-                (|bits: u64| PortId(64 * nth as u16 + bits.trailing_zeros() as u16), busy);
-            for _ in 0..AHEAD {
-                ahead = self.prefetch_next(ahead, port_at);
+        let mut due = Time::MAX;
+        for (nth, used) in lanes.used().iter().enumerate() {
+            let busy = used | self.derived.agenda(&self.ports).words_mut()[nth];
+            let round = &mut Round { first: 64 * nth as u16, busy, listed: 0, due };
+            if nth > 0 {
+                bits(busy)
+                    .take(AHEAD)
+                    .for_each(|place| self.queues.prefetch_next(round.first_of(1 << place), &self.ports));
             }
-            while busy != 0 {
-                let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
-                (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
-                let (frames, port) = (&mut lanes.packets(id.index()), &self.ports[id.index()]);
-                if port.free_at > through && frames.iter().all(Packets::is_empty) {
-                    cold_path();
-                    (due, listed) = (due.min(port.departure().unwrap_or(Time::MAX)), listed | bit);
-                    continue;
-                }
-                let was_draining = frames[0].is_empty() & (port.waiting > 0);
-                let alike = match &mut alike {
-                    Some(alike) if alike.link == (port.link, port.far) => alike,
-                    other => other.insert(Alike::new(port, [interval, through], network)),
-                };
-                if asks_rule {
-                    cold_path();
-                    self.take_routed(id, frames, network, cx);
-                }
-                if !self.advance_calmly(id, frames, interval, alike, cx) {
-                    cold_path();
-                    self.output(id, network).advance(frames, through, cx);
-                }
-                let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
-                if was_draining && departure == Time::MAX {
-                    self.queues.release(id);
-                }
-                (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
+            for bit in bits(routed.get(nth).copied().unwrap_or(0)).map(|place| 1 << place) {
+                let id = round.first_of(bit);
+                let rest = self.take_routed(id, lanes.packets(id.index()), network, cx);
+                self.advance_output((round, bit), rest, through, network, cx);
             }
-            self.derived.agenda(&self.ports).words_mut()[nth] = listed;
+            while round.busy != 0 {
+                if let Some(taken) = self.advance_calmly(round, &lanes, times, network, cx) {
+                    let (bit, frames) = (
+                        round.busy & round.busy.wrapping_neg(),
+                        lanes.packets(round.first_of(round.busy).index()),
+                    );
+                    let rest = [0, 1].map(|track| frames[track].among(taken[track]..frames[track].len()));
+                    self.advance_output((round, bit), rest, through, network, cx);
+                }
+            }
+            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (round.listed, round.due);
         }
         self.due = due;
     }
 
-    /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
-    #[inline(always)]
-    fn advance_calmly<'a>(
-        &mut self,
-        id: PortId,
-        frames: &mut [Packets<'a>; 2],
-        interval: Time,
-        alike: &Alike<'a>,
-        cx: &mut Context,
-    ) -> bool {
-        let (terms @ &Terms { through, limits, usual, network }, port, [data, control]) =
-            (&alike.terms, &mut self.ports[id.index()], &*frames);
-        let booked_until = port
-            .free_at
-            .max(through)
-            .saturating_add(Time(alike.length.wrapping_mul(control.len() as u64 + 1)));
-        if !alike.may_be_calm
-            || port.fragile
-            || !self.control.is_empty_at(id)
-            || booked_until > network.recording.window.edge(port.edges_passed)
-        {
-            return false;
-        }
-        let (peer, peer_port, parent) = port.way(network);
-        let (way, times) =
-            ((peer, peer_port.0), [usual.least_flight, booked_until.saturating_add(Time(alike.flight))]);
-        let (sent, taken);
-        if data.is_empty() && port.waiting == 0 {
-            let Some(mut outbox) = cx.outbox(way, control.len(), times) else { return false };
-            taken = [0, calm::pass_control(port, control, terms, &mut outbox)];
-            sent = outbox.close();
-        } else {
-            let design = &network.ethernet().switch;
-            let class = if design.classes == 1 {
-                Some(0)
-            } else {
-                sole_class(port, data).filter(|_| design.class_weights.is_none())
-            };
-            let has_room = u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
-                <= limits.calm.into();
-            let Some(class) = class.filter(|_| has_room) else { return false };
-            let (queues, totals) = self.queues.of_output(id);
-            let queue = &mut queues[usize::from(class)];
-            let Some(mut outbox) = cx.outbox(way, queue.iter().len() + data.len() + control.len(), times)
-            else {
-                return false;
-            };
-            let known = if through <= interval {
-                self.records.longest_through(interval, network).min(port.peak_queue)
-            } else {
-                0
-            };
-            let tally = &mut Tally { interval, known, peaks: [0; 2], marked: 0 };
-            taken = calm::run(port, (queue, totals, class), frames, terms, tally, &mut outbox);
-            sent = outbox.close();
-            queue.release_spare();
-            if tally.peaks != [0; 2] || tally.marked > 0 {
-                self.record(id, tally, through, network, cx);
-            }
-        }
-        if let Some(parent) = parent {
-            foresight::divert(sent, (parent, peer_port), network, cx);
-        }
-        let is_through = taken[1] == control.len();
-        if !is_through {
-            frames.iter_mut().zip(taken).for_each(|(frames, taken)| frames.skip_first(taken));
-        }
-        is_through
-    }
-
+    /// Takes the output that has this `bit` through the call, whatever its `frames` are.
     #[inline(never)]
-    fn record(&mut self, output: PortId, tally: &Tally, through: Time, network: &Network, cx: &mut Context) {
-        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(through), through]) {
-            if peak > 0 {
-                let port = &mut self.ports[output.index()];
-                port.peak_queue = port.peak_queue.max(peak);
-                cx.set_time(time);
-                self.records.report_queue(peak, network, cx);
-            }
-        }
-        if tally.marked > 0 {
-            self.records.counters_mut(output).marked += u64::from(tally.marked);
-        }
-    }
-
-    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
-    #[inline(never)]
-    fn take_routed(
+    fn advance_output(
         &mut self,
-        output: PortId,
-        frames: &mut [Packets; 2],
+        (round, bit): (&mut Round, u64),
+        frames: [Track; 2],
+        through: Time,
         network: &Network,
         cx: &mut Context,
     ) {
+        let id = round.first_of(bit);
+        let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
+        self.output(id, network).advance(frames, through, cx);
+        round.finish(bit, (&self.ports[id.index()], self.queues.of_output(id).0), was_draining);
+    }
+
+    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg. Returns the rest.
+    #[inline(never)]
+    fn take_routed<'a>(
+        &mut self,
+        output: PortId,
+        mut frames: [Track<'a>; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) -> [Track<'a>; 2] {
         let is_plain = |switch: &Self, (_, port, header): Packet| {
             switch.live_plain_output(&Frame::read(port, header), network).is_some()
         };
-        let mut routed =
-            frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
+        let mut routed = frames.into_iter().flatten().filter(|&packet| !is_plain(self, packet)).count();
         while routed > 0
-            && let Some(packet @ (time, port, header)) = take_first(frames)
+            && let Some(packet @ (time, port, header)) = take_first(&mut frames)
         {
             let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
             routed -= usize::from(rerouted.is_some());
@@ -350,18 +240,7 @@ impl Switch {
                 cx,
             );
         }
-    }
-
-    /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
-    #[inline(always)]
-    fn prefetch_next(&self, outputs: u64, port_at: impl Fn(u64) -> PortId) -> u64 {
-        if outputs != 0
-            && let port = &self.ports[port_at(outputs).index()]
-            && let Some(class) = port.next_class()
-        {
-            self.queues.get(port_at(outputs), class).prefetch();
-        }
-        outputs & outputs.wrapping_sub(1)
+        frames
     }
 
     /// How many of its first ports are outputs of its own. The others are in slices.
@@ -393,9 +272,9 @@ impl Switch {
                 self.prefetch_output_of(&Frame::read(port, header), network);
             }
         } else if let Some(&listed) = self.derived.listed().first() {
-            (0..AHEAD).fold(listed, |ahead, _| {
-                self.prefetch_next(ahead, |bits| PortId(bits.trailing_zeros() as u16))
-            });
+            bits(listed)
+                .take(AHEAD)
+                .for_each(|output| self.queues.prefetch_next(PortId(output as u16), &self.ports));
         }
     }
 }
@@ -405,13 +284,4 @@ impl Switch {
 fn lane(output: PortId, header: &Header) -> Option<(u16, bool)> {
     let frame = &Frame::read(0, header);
     (!needs_care(frame)).then_some((output.0, frame.kind() != Kind::Data))
-}
-
-/// The class of all that waits at a port and of the `data` that comes to it, if that is one.
-#[inline(never)]
-fn sole_class(port: &Port, data: &Packets) -> Option<u8> {
-    let classes = data
-        .iter()
-        .fold(port.backlogged, |classes, (_, _, header)| classes | 1 << Frame::read(0, header).class());
-    (classes.count_ones() <= 1).then(|| classes.checked_ilog2().unwrap_or(0) as u8)
 }

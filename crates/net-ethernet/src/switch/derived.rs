@@ -10,6 +10,7 @@ use crate::port::Port;
 #[derive(Default, Portable)]
 pub struct Derived {
     agenda: Option<Agenda>,
+    pub is_independent: Option<bool>,
     /// The shortest call that it takes [by output](super::by_output).
     pub least_span: Option<Time>,
     pub has_dead_ports: Option<bool>,

@@ -15,6 +15,7 @@
 mod agenda;
 mod by_output;
 mod calm;
+mod calm_outputs;
 mod control;
 mod derived;
 mod in_order;

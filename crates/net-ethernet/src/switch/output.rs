@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::{Packet, Packets, Random, Time};
+use warpsim_model::{Packet, Random, Time, Track};
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Limits;
@@ -56,9 +56,9 @@ impl Switch {
 impl Output<'_> {
     /// Takes some data and control packets, each in order, and sends what begins to leave up to the time `through`.
     #[inline(never)]
-    pub fn advance(mut self, frames: &mut [Packets; 2], through: Time, cx: &mut Context) {
+    pub fn advance(mut self, mut frames: [Track; 2], through: Time, cx: &mut Context) {
         let frame = &mut Frame::new_zeroed();
-        while let Some((time, port, header)) = take_first(frames) {
+        while let Some((time, port, header)) = take_first(&mut frames) {
             self.take(frame.refill((port, header)), time, cx);
         }
         self.depart_through(through, cx);
@@ -251,6 +251,6 @@ impl Output<'_> {
 
 /// The earlier of the first of each of a lane's tracks.
 #[inline(always)]
-pub fn take_first<'a>([one, other]: &mut [Packets<'a>; 2]) -> Option<Packet<'a>> {
+pub fn take_first<'a>([one, other]: &mut [Track<'a>; 2]) -> Option<Packet<'a>> {
     if one.rank_of(0) < other.rank_of(0) { one.next() } else { other.next() }
 }

@@ -3,13 +3,14 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Header, Portable, prefetch_at};
+use warpsim_model::{Portable, Track, prefetch_at};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::switch::weights::Weights;
 use warpsim_net_design::wire::frame::{Flag, Frame};
 
 use super::ring::Ring;
+use crate::port::Port;
 
 /// All of a switch's queues.
 #[derive(Serialize, Deserialize, Portable)]
@@ -51,10 +52,12 @@ impl Queues {
         (&mut self.queues[first..first + classes], &mut self.totals)
     }
 
-    /// Frees the memory of an output at which nothing waits.
-    #[inline(never)]
-    pub fn release(&mut self, output: PortId) {
-        self.of_output(output).0.iter_mut().for_each(|queue| queue.frames = Ring::default());
+    /// Prefetches the queue that an output sends from next, if any.
+    #[inline(always)]
+    pub fn prefetch_next(&self, output: PortId, ports: &[Port]) {
+        if let Some(class) = ports[output.index()].next_class() {
+            self.get(output, class).prefetch();
+        }
     }
 
     /// Brings all but the packets into the cache.
@@ -93,16 +96,21 @@ impl Queue {
 
     /// Adds some packets, each of which has a `header` of so many bytes.
     #[inline(always)]
-    pub fn extend<'a>(
-        &mut self,
-        frames: impl ExactSizeIterator<Item = (u16, &'a Header)>,
-        totals: &mut Totals,
-        header: u32,
-    ) {
-        let mut bytes = header * frames.len() as u32;
-        self.frames.extend(frames.inspect(|(_, frame)| bytes += Frame::read(0, frame).payload()));
+    pub fn extend(&mut self, frames: Track, totals: &mut Totals, header: u32) {
+        let bytes = header * frames.len() as u32 + self.frames.extend(frames);
         self.bytes += bytes;
         totals.bytes += u64::from(bytes);
+    }
+
+    /// How many packets it has.
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.frames.len() as usize
+    }
+
+    /// Frees the memory of one that is empty.
+    pub fn release(&mut self) {
+        self.frames = Ring::default();
     }
 
     #[inline(always)]

@@ -1,7 +1,7 @@
 //! A queue of frames. Its room is a power of two, so it finds an end in a third of the instructions that a `VecDeque` takes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use warpsim_model::{Header, Portable, in_bulk, prefetch_at};
+use warpsim_model::{Portable, Track, in_bulk, prefetch_at};
 use warpsim_net_design::wire::frame::Frame;
 use zerocopy::FromZeros;
 
@@ -69,17 +69,20 @@ impl Ring {
         self.tail = self.tail.wrapping_add(1);
     }
 
+    /// Adds some data packets, and returns the sum of their payloads.
     #[inline(always)]
-    pub fn extend<'a>(&mut self, frames: impl ExactSizeIterator<Item = (u16, &'a Header)>) {
+    pub fn extend(&mut self, frames: Track) -> u32 {
         if self.len() as usize + frames.len() > self.room.len() {
             self.refit(frames.len());
         }
         let (mask, mut tail, room) = (self.room.len().wrapping_sub(1), self.tail, &mut self.room[..]);
-        for frame in frames {
-            room[tail as usize & mask].refill(frame);
-            tail = tail.wrapping_add(1);
+        let mut payloads = 0;
+        for (_, input, header) in frames {
+            room[tail as usize & mask].refill((input, header));
+            (tail, payloads) = (tail.wrapping_add(1), payloads + Frame::read(0, header).payload());
         }
         self.tail = tail;
+        payloads
     }
 
     #[inline(always)]

@@ -59,9 +59,9 @@ impl Advancer<'_> {
         let message = |port, header: &_| Message::from_packet(port, header).unwrap();
         let is_dealt = |message| model.extras.deals && is_alone && model.is_plain(node, message, owed);
         let lanes = packets.deal(3, |(_, port, header)| is_dealt(message(port, header)).then_some((1, true)));
-        let Some(mut lanes) = lanes else { return };
+        let Some(lanes) = lanes else { return };
         model.witness().dealt |= count > 1;
-        for (time, port, header) in &mut lanes.packets(1)[1] {
+        for (time, port, header) in lanes.packets(1)[1] {
             cx.set_time(time);
             model.pass_on(node, message(port, header), owed, &mut cx.wires());
             model.extras.trip(Flaw::InLane, node.stamp);
