@@ -1,4 +1,4 @@
-//! A crate's modules can be read in an order: none imports, by way of others, one that imports it.
+//! A crate's files and folders can be read in an order: none imports, by way of others, one that imports it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -103,6 +103,18 @@ fn imports(folder: &Path) -> Imports {
     modules.iter().map(|(name, module)| (title(name), imported(name, module))).collect()
 }
 
+/// The same among the files and folders that lie side by side, where a folder stands for all that is in it.
+fn among_neighbours(imports: &Imports) -> Imports {
+    let mut neighbours = Imports::from_iter(imports.keys().map(|module| (module.clone(), BTreeSet::new())));
+    for (module, other) in imports.iter().flat_map(|(module, all)| all.iter().map(move |other| (module, other))) {
+        let [from, to] = [module, other].map(|name| Vec::from_iter(name.split_terminator("::")));
+        if let Some(fork) = from.iter().zip(&to).position(|(one, other)| one != other) {
+            neighbours.entry(from[..=fork].join("::")).or_default().insert(to[..=fork].join("::"));
+        }
+    }
+    neighbours
+}
+
 /// The imports that are part of a circle.
 fn circles(imports: &Imports) -> Imports {
     let leads_to = |from: &String, to: &String| {
@@ -132,9 +144,12 @@ fn is_in_the_model_api(module: &str) -> bool {
 fn no_crate_has_a_circle_of_imports() {
     let mut found = BTreeMap::new();
     for folder in std::fs::read_dir(crate::locate("crates")).unwrap().map(|entry| entry.unwrap().path()) {
-        let mut circles = circles(&imports(&folder.join("src")));
-        circles.retain(|module, _| !(folder.ends_with("model") && is_in_the_model_api(module)));
-        found.extend((!circles.is_empty()).then_some((folder, circles)));
+        let of_files = imports(&folder.join("src"));
+        for (of, imports) in [("folders", among_neighbours(&of_files)), ("files", of_files)] {
+            let mut circles = circles(&imports);
+            circles.retain(|module, _| !(folder.ends_with("model") && is_in_the_model_api(module)));
+            found.extend((!circles.is_empty()).then_some(((folder.clone(), of), circles)));
+        }
     }
     assert!(found.is_empty(), "these modules import each other: {found:#?}");
 }
@@ -151,4 +166,22 @@ fn an_import_is_followed_to_the_module_that_defines_the_item() {
         std::fs::write(folder.path().join(file), text).unwrap();
     }
     assert_eq!(Vec::from_iter(circles(&imports(folder.path())).into_keys()), ["crate::a", "crate::b"]);
+}
+
+#[test]
+fn folders_can_form_a_circle_whose_files_form_none() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir(folder.path().join("a")).unwrap();
+    for (file, text) in [
+        ("lib.rs", ""),
+        ("a/mod.rs", ""),
+        ("a/high.rs", "use crate::b::B;"),
+        ("a/low.rs", "pub struct Low;"),
+        ("b.rs", "pub struct B(crate::a::low::Low);"),
+    ] {
+        std::fs::write(folder.path().join(file), text).unwrap();
+    }
+    let of_files = imports(folder.path());
+    assert!(circles(&of_files).is_empty());
+    assert_eq!(Vec::from_iter(circles(&among_neighbours(&of_files)).into_keys()), ["crate::a", "crate::b"]);
 }
