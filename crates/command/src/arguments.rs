@@ -264,6 +264,11 @@ pub struct CommonFlags {
     #[arg(long)]
     pub json: bool,
 
+    // Off, since these figures are of the simulator, and not of the network; turn it on to tune a run. It gains no time.
+    /// Also say how much was rolled back, and where the workers' time went. run.json always has both
+    #[arg(long)]
+    pub verbose: bool,
+
     /// Keep checkpoints in a folder that all hosts share, or in s3://BUCKET/PATH [default: on three
     /// hosts' own disks]
     #[arg(long, value_name = "URL", value_parser = ServiceUrl::Store, help_heading = "Cluster")]
@@ -291,7 +296,9 @@ impl CommonFlags {
     }
 
     pub fn display(&self, scenario: &Scenario) -> Display {
-        Display::new(self.json, Forecast::new(&*scenario.simulation, self.until))
+        let mut display = Display::new(self.json, Forecast::new(&*scenario.simulation, self.until));
+        display.is_verbose = self.verbose;
+        display
     }
 
     /// The virtual times at which checkpoints are taken to be kept.

@@ -1,10 +1,7 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
-use std::io;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressDrawTarget, ProgressStyle};
@@ -20,6 +17,10 @@ use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::bar_terminal::BarTerminal;
+use crate::console::HAS_JSON_LINES;
+pub use crate::console::{
+    await_room, check_output, note_written, print, report, report_past_handler, warn, warn_if_disk_is_slow,
+};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::outcome::Assessment;
@@ -29,63 +30,6 @@ use crate::{directory, outlet};
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const BAR_STEPS: u64 = 1000;
 const BAR_DRAWS_PER_SECOND: u8 = 20;
-
-/// Why some of standard output could not be written.
-static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
-/// Whether standard output gets JSON lines.
-static HAS_JSON_LINES: AtomicBool = AtomicBool::new(false);
-
-/// Waits until a JSON line would be written at once, or a signal has come. A line that
-/// must not be late is checked after this wait, and so can't grow old in it.
-pub fn await_room() {
-    if HAS_JSON_LINES.load(Relaxed) {
-        outlet::await_room();
-    }
-}
-
-/// Prints a line. An error is no reason to lose a run, so it is only [noted](check_output).
-pub fn print(line: &str) {
-    note_written(outlet::print(line));
-}
-
-/// Takes the outcome of a write to standard output. A reader that has gone wanted no more of it.
-pub fn note_written(outcome: io::Result<()>) {
-    if let Some(error) = outcome.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) {
-        _ = LOST_OUTPUT.set(error);
-    }
-}
-
-/// Fails if any of standard output was lost.
-pub fn check_output() -> Result<(), Failure> {
-    // NFS reports a failed write when any descriptor of the file is closed.
-    note_written(io::stdout().as_fd().try_clone_to_owned().map_or(Ok(()), warpsim_store::close));
-    LOST_OUTPUT.get().map_or(Ok(()), Err).while_("writing to standard output")
-}
-
-/// Prints a line on standard error, and ignores errors.
-pub fn warn(line: &str) {
-    _ = outlet::warn(&held::named(line));
-}
-
-/// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
-pub fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
-    warpsim_cluster::say_if_slow(format!("the disk of {}", folder.display()), |text| warn(&text))
-}
-
-/// Tells the user of a failure, and returns the exit status.
-pub fn report(failure: Failure) -> u8 {
-    let (status, message) = failure.into_exit();
-    warn(&message);
-    status
-}
-
-/// Likewise, but without standard error's lock, which a handler that does not return may hold.
-pub fn report_past_handler(failure: Failure) -> u8 {
-    let (status, message) = failure.into_exit();
-    let line = held::named(&message) + "\n";
-    _ = rustix::io::retry_on_intr(|| rustix::io::write(io::stderr(), line.as_bytes()));
-    status
-}
 
 /// A host or a worker, as the `started` line lists them.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -104,6 +48,8 @@ pub struct Display {
     next_line: Option<Instant>,
     /// Whether the run was over before this command began.
     was_finished: bool,
+    /// Whether it tells of rollbacks and of the workers' time.
+    pub is_verbose: bool,
     /// It is called after each commit's line.
     pub on_commit: Option<Box<dyn Fn() + Send + Sync>>,
 }
@@ -116,7 +62,15 @@ impl Display {
             let terminal = Box::<BarTerminal>::default();
             bar.set_draw_target(ProgressDrawTarget::term_like_with_hz(terminal, BAR_DRAWS_PER_SECOND));
         }
-        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false, on_commit: None }
+        Self {
+            bar,
+            forecast,
+            first_progress: None,
+            next_line: None,
+            was_finished: false,
+            is_verbose: false,
+            on_commit: None,
+        }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -220,8 +174,13 @@ impl Display {
                 return;
             }
             let left = left.map(|left| format!(" · {} left", HumanDuration(left))).unwrap_or_default();
-            let (time, rate, percent) = (progress.time.0 as f64 / 1e6, rate / 1e6, 100.0 * rolled_back);
-            bar.set_message(format!("{time:.2} µs · {rate:.1} M events/s · {percent:.1}% rolled back{left}"));
+            let (time, rate) = (progress.time.0 as f64 / 1e6, rate / 1e6);
+            let undone = if self.is_verbose {
+                format!(" · {:.1}% rolled back", 100.0 * rolled_back)
+            } else {
+                String::new()
+            };
+            bar.set_message(format!("{time:.2} µs · {rate:.1} M events/s{undone}{left}"));
             bar.set_style(bar_style(share));
             bar.set_position((share.unwrap_or(0.0) * BAR_STEPS as f64) as u64);
         } else if self.next_line.is_some_and(|due| now >= due) {
@@ -362,17 +321,17 @@ impl Display {
                 _ => String::new(),
             };
             self.print_final(&format!(
-                "{extent} in {:.2} s on {} worker{}{turns}, {:.1}% rolled back",
+                "{extent} in {:.2} s on {} worker{}{turns}",
                 metrics.wall_s,
                 metrics.workers,
                 if metrics.workers == 1 { "" } else { "s" },
-                100.0 * metrics.events_rolled_back as f64 / metrics.events_processed.max(1) as f64,
             ));
-            metrics
-                .worker_time_s
-                .describe(metrics.workers_at_once)
-                .iter()
-                .for_each(|line| self.print_final(line));
+            if self.is_verbose {
+                let undone = metrics.events_rolled_back as f64 / metrics.events_processed.max(1) as f64;
+                self.print_final(&format!("{:.1}% of the events that ran were rolled back", 100.0 * undone));
+                metrics.worker_time_s.shares().inspect(|line| self.print_final(line));
+            }
+            metrics.worker_time_s.advice(metrics.workers_at_once).inspect(|line| self.print_final(line));
         }
         assessment.lines().iter().for_each(|line| self.print_final(line));
         self.print_final(&format!("The result is {location_text}"));

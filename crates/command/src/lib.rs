@@ -7,6 +7,7 @@
 pub mod arguments;
 mod bar_terminal;
 pub mod claim;
+pub mod console;
 pub mod directory;
 pub mod display;
 pub mod estimate;

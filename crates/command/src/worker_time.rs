@@ -40,9 +40,8 @@ impl WorkerTime {
         }
     }
 
-    /// A line for the terminal, and another if the run had too many `workers`.
-    pub fn describe(&self, workers: usize) -> Vec<String> {
-        let parts = [
+    fn parts(&self) -> [(&'static str, f64); 8] {
+        [
             ("useful events", self.useful_events),
             ("rolled back", self.rolled_back_events),
             ("saving state", self.state_saving),
@@ -51,22 +50,30 @@ impl WorkerTime {
             ("checkpoints", self.checkpoints),
             ("start", self.start),
             ("idle", self.idle),
-        ];
-        let total: f64 = parts.iter().map(|(_, seconds)| seconds).sum();
-        if total == 0.0 {
-            return Vec::new();
-        }
-        let shares = parts.map(|(name, seconds)| format!("{:.0}% {name}", 100.0 * seconds / total));
-        let mut lines = vec![format!("Workers' time: {}", shares.join(", "))];
-        let useful = self.useful_events / total;
-        if workers > 1 && useful < POOR && total / workers as f64 >= BRIEF_S {
+        ]
+    }
+
+    fn total(&self) -> f64 {
+        self.parts().iter().map(|(_, seconds)| seconds).sum()
+    }
+
+    /// A line for the terminal, unless there were no workers.
+    pub fn shares(&self) -> Option<String> {
+        let total = Some(self.total()).filter(|&total| total > 0.0)?;
+        let shares = self.parts().map(|(name, seconds)| format!("{:.0}% {name}", 100.0 * seconds / total));
+        Some(format!("Workers' time: {}", shares.join(", ")))
+    }
+
+    /// There is some if the run had too many `workers`.
+    pub fn advice(&self, workers: usize) -> Option<String> {
+        let useful = self.useful_events / self.total();
+        (workers > 1 && useful < POOR && self.total() / workers as f64 >= BRIEF_S).then(|| {
             let fewer = (workers as f64 * useful / FAIR).ceil().max(1.0);
-            lines.push(format!(
+            format!(
                 "This run has too many workers for its size, or for the cores that are free. \
                  Try --workers {fewer}, which should cost far less and may be no slower."
-            ));
-        }
-        lines
+            )
+        })
     }
 }
 
@@ -76,9 +83,8 @@ mod tests {
 
     #[test]
     fn only_a_long_and_mostly_idle_run_is_told_to_use_fewer_workers() {
-        let advice = |useful_events, idle| {
-            WorkerTime { useful_events, idle, ..WorkerTime::default() }.describe(100).get(1).cloned()
-        };
+        let advice =
+            |useful_events, idle| WorkerTime { useful_events, idle, ..WorkerTime::default() }.advice(100);
         assert!(advice(50.0, 950.0).unwrap().contains("--workers 10,"));
         assert_eq!(advice(600.0, 400.0), None);
         assert_eq!(advice(0.5, 9.5), None);

@@ -75,13 +75,27 @@ impl Units {
         })
     }
 
-    /// Writes the value exactly, in the largest unit that needs three decimals at most.
+    /// Writes the value exactly, in the largest unit that needs three decimals at most. With a precision, as in `{:.4}`, one
+    /// that would take more digits than that is rounded to so many.
     fn write(&self, value: u64, f: &mut fmt::Formatter) -> fmt::Result {
+        let exact = self.exactly(value);
+        let Some(digits) = f.precision() else { return f.pad(&exact) };
+        if exact.bytes().filter(u8::is_ascii_digit).count() <= digits {
+            return f.write_str(&exact);
+        }
+        let (name, scale) = self.scales.iter().rfind(|(_, scale)| value >= *scale).unwrap_or(&self.scales[0]);
+        let decimals = digits.saturating_sub((value / scale).max(1).ilog10() as usize + 1);
+        let number = format!("{:.decimals$}", value as f64 / *scale as f64);
+        let number = if decimals > 0 { number.trim_end_matches('0').trim_end_matches('.') } else { &number };
+        write!(f, "{number}{name}")
+    }
+
+    fn exactly(&self, value: u64) -> String {
         let thousandths = u128::from(value) * 1000;
         let fits = |(_, scale): &&(&str, u64)| value >= *scale && thousandths % u128::from(*scale) == 0;
         let (name, scale) = self.scales.iter().rfind(fits).unwrap_or(&self.scales[0]);
         let fraction = format!(".{:03}", thousandths / u128::from(*scale) % 1000);
-        f.pad(&format!("{}{}{name}", value / scale, fraction.trim_end_matches('0').trim_end_matches('.')))
+        format!("{}{}{name}", value / scale, fraction.trim_end_matches('0').trim_end_matches('.'))
     }
 }
 
@@ -305,6 +319,14 @@ impl Bandwidth {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_precision_rounds_only_what_would_take_more_digits() {
+        assert_eq!(format!("{:.4}", Time(58_097_600)), "58.1us");
+        assert_eq!(format!("{:.4}", Bytes(225_361_008)), "214.9MiB");
+        assert_eq!(format!("{:.4}", Bytes(2_392_000)), "2.392MB");
+        assert_eq!(format!("{:.2} {:.2}", Bytes(1000 << 20), Bytes(0)), "1GB 0B");
+    }
 
     #[test]
     fn decimals_are_read_exactly() {

@@ -28,11 +28,13 @@ pub mod recording;
 pub mod round_trip;
 pub mod router;
 pub mod scenario;
+pub mod scheduling;
 pub mod switch;
 mod time_scales;
 pub mod transit;
 pub mod transport;
 pub mod transports;
+pub mod weights;
 pub mod wire;
 
 pub use network::Network;

@@ -3,7 +3,11 @@
 //! A model's author uses these through `warpsim-network`.
 
 #[doc(hidden)]
+pub mod divisor;
+#[doc(hidden)]
 pub mod layout;
+#[doc(hidden)]
+pub mod names;
 #[doc(hidden)]
 pub mod packet;
 pub mod routing;

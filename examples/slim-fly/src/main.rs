@@ -1,7 +1,8 @@
-//! warpsim, with five more kinds. See `docs/tutorial-extending.md`.
+//! warpsim, with six more kinds. See `docs/tutorial-extending.md`.
 
 mod flowlet;
 mod halo;
+mod longest;
 mod rehash;
 mod slim_fly;
 mod swift;
@@ -15,6 +16,7 @@ fn main() -> std::process::ExitCode {
         .traffic("halo", halo::ABOUT, halo::Halo::new)
         .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .load_balancing("rehash", rehash::ABOUT, rehash::Rehash::new)
+        .scheduler("longest", longest::ABOUT, longest::Longest::new)
         .install();
     warpsim::main(&[warpsim::network()])
 }

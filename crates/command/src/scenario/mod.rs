@@ -42,7 +42,7 @@ use warpsim_model::{
 };
 use warpsim_runtime::{Job, Simulation};
 
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 use crate::outcome::Warning;
 
@@ -217,7 +217,7 @@ impl Scenario {
     }
 
     pub fn print_warnings(&self) {
-        self.warnings().iter().for_each(|warning| display::warn(&warning.render()));
+        self.warnings().iter().for_each(|warning| console::warn(&warning.render()));
     }
 
     /// Reads and validates a scenario, and prints nothing.

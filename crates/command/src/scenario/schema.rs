@@ -4,7 +4,7 @@ use miette::miette;
 use serde_json::{Value, json};
 
 use super::{ModelKind, choose, reference};
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ pub fn print(Arguments { model, markdown }: &Arguments, models: &[ModelKind]) ->
         let help = "derive `JsonSchema` for its scenario, and implement `FromScenario::schema`";
         Failure::BadInput(miette!(help = help, "the {} model offers no schema", kind.name))
     })?;
-    display::print(&match (markdown, model) {
+    console::print(&match (markdown, model) {
         (false, _) => format!("{chosen:#}"),
         (true, Some(_)) => reference::page(&[chosen]),
         (true, None) => reference::page(&Vec::from_iter(models.iter().filter_map(offered))),

@@ -64,7 +64,9 @@ fn in_plain_words(expected: &str, key: &Value) -> String {
     }
 }
 
-/// The likeliest of `known` that `name` was meant to be, and all of them.
+const MOST_BESIDE_A_GUESS: usize = 20;
+
+/// The likeliest of `known` that `name` was meant to be, and all of them unless they are many.
 pub(super) fn suggest(name: &str, known: &[&str]) -> String {
     let name = &name.to_lowercase();
     // The first measure favours a shared beginning, and the second catches a slip in a short word.
@@ -73,6 +75,9 @@ pub(super) fn suggest(name: &str, known: &[&str]) -> String {
     };
     let all = format!("the choices are {}", known.join(", "));
     match known.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
+        Some(best) if likeness(best) > 0.75 && known.len() > MOST_BESIDE_A_GUESS => {
+            format!("did you mean `{best}`?")
+        }
         Some(best) if likeness(best) > 0.75 => format!("did you mean `{best}`? ({all})"),
         _ => all,
     }

@@ -9,7 +9,7 @@ use warpsim_runtime::Job;
 
 use super::document::Document;
 use super::{ModelKind, Source, choose, files};
-use crate::display;
+use crate::console;
 
 /// A scenario's model and values.
 #[derive(PartialEq, Eq, Hash)]
@@ -64,7 +64,7 @@ impl StoredFiles {
         if let Some(name) = job.large_files.keys().find(|name| !job.files.contains_key(*name))
             && known.insert((name.clone(), None), true).is_none()
         {
-            display::warn(&format!(
+            console::warn(&format!(
                 "warning: the stored run has no hash of {name}, which may have changed since"
             ));
         }

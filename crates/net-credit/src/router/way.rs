@@ -6,7 +6,7 @@ use warpsim_model::{Credit, Credits, LpId};
 use warpsim_net_base::ids::{Channel, PortId, RouterId};
 use warpsim_net_design::Network;
 use warpsim_net_design::transport::Transport;
-use warpsim_net_topology::layout::divisor::SmallDivisor;
+use warpsim_net_topology::divisor::SmallDivisor;
 use warpsim_net_topology::layout::numbering::Numbering;
 use warpsim_net_topology::packet::{Header, Leg};
 use warpsim_net_topology::topology::compass::Compass;

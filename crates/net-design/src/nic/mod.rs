@@ -317,7 +317,7 @@ impl NicDesign {
     /// What `warpsim check` says of it, with the defaults that follow from the topology.
     pub fn describe(&self, parts: Parts) -> String {
         format!(
-            "congestion control {}, a base round trip of {} and a timeout of {} on the longest path",
+            "congestion control {}, a base round trip of {} and a timeout of {:.4} on the longest path",
             self.control_name,
             self.paths.longest,
             self.longest_timeout(parts)

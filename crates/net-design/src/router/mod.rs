@@ -10,7 +10,7 @@ use warpsim_model::{Inputs, Invalid, Time};
 use warpsim_net_base::link::{Link, Links, Receiver, Tier, VariantId};
 use warpsim_net_base::priority::Priorities;
 use warpsim_net_base::scenario::keys::Keys;
-use warpsim_net_topology::layout::names::Names;
+use warpsim_net_topology::names::Names;
 use warpsim_net_topology::topology::Topology;
 
 use self::buffers::Buffers;

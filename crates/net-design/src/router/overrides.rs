@@ -9,7 +9,7 @@ use warpsim_model::{Inputs, Invalid};
 use warpsim_net_base::ids::{EndpointId, PortId, RouterId};
 use warpsim_net_base::link::{LinkKind, Links, Tier, VariantId};
 use warpsim_net_base::scenario::keys::Keys;
-use warpsim_net_topology::layout::names::Names;
+use warpsim_net_topology::names::Names;
 use warpsim_net_topology::topology::relinked::{Relink, Relinked};
 use warpsim_net_topology::topology::{Topology, Wire, wires};
 

@@ -22,8 +22,12 @@ use warpsim_net_workload::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream
 use crate::balancing::{Balancer, LoadBalancing};
 use crate::congestion::{self, AnyControl, Control, dcqcn, dctcp, fixed, hpcc, nscc, rccc, swift};
 use crate::scenario::Scenario;
+use crate::scheduling::{AnyScheduler, Scheduler};
+use crate::weights::Weights;
 
 type BuildBalancer = dyn Fn(&Given) -> Result<LoadBalancing, Invalid> + Send + Sync;
+/// It builds none for the scheduler that is compiled into the switch.
+type BuildScheduler = dyn Fn(&Given) -> Result<Option<Box<dyn AnyScheduler>>, Invalid> + Send + Sync;
 type BuildControl =
     dyn Fn(&Given, &congestion::Blueprint) -> Result<Box<dyn AnyControl>, Invalid> + Send + Sync;
 type BuildPattern =
@@ -32,8 +36,8 @@ type BuildTopology =
     dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
 type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>, Invalid> + Send + Sync;
 
-/// The values that the `kind` of `[topology]`, `[routing]`, `[[traffic]]`, `transport.congestion_control` and
-/// `transport.load_balancing` can have.
+/// The values that the `kind` of `[topology]`, `[routing]`, `[[traffic]]`, `transport.congestion_control`,
+/// `transport.load_balancing` and `router.scheduler` can have.
 ///
 /// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
 /// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
@@ -44,6 +48,7 @@ pub struct Kinds {
     pub patterns: Registry<BuildPattern>,
     pub controls: Registry<BuildControl>,
     pub balancers: Registry<BuildBalancer>,
+    pub schedulers: Registry<BuildScheduler>,
     /// The names of the controls that [read telemetry](Control::READS_TELEMETRY).
     pub telemetry_readers: Vec<&'static str>,
     states: Vec<StateType>,
@@ -60,8 +65,9 @@ impl Kinds {
             patterns: Registry::new("The pattern.", None),
             controls: Registry::new("The algorithm.", None),
             balancers: Registry::new("The rule.", None),
+            schedulers: Registry::new("The rule.", None),
             telemetry_readers: Vec::new(),
-            states: Vec::new(),
+            states: vec![StateType::of::<<Weights as Scheduler>::State>()],
         }
         .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
         .topology("dragonfly-plus", dragonfly_plus::ABOUT, dragonfly_plus::DragonflyPlus::new)
@@ -113,6 +119,7 @@ impl Kinds {
         .balancer("reps", "One that has lately come back unmarked, or else a random one.", || {
             LoadBalancing::Reps
         })
+        .scheduler_of_switch()
         .marked_built_in()
     }
 
@@ -123,11 +130,18 @@ impl Kinds {
         self.patterns.mark_built_in();
         self.controls.mark_built_in();
         self.balancers.mark_built_in();
+        self.schedulers.mark_built_in();
         self
     }
 
     fn balancer(mut self, name: &'static str, about: &'static str, new: fn() -> LoadBalancing) -> Self {
         self.balancers.add::<NoKeys>(name, about, Box::new(move |_| Ok(new())));
+        self
+    }
+
+    fn scheduler_of_switch(mut self) -> Self {
+        let about = "A higher class always goes first, unless there are `router.class_weights`.";
+        self.schedulers.add::<NoKeys>("priority", about, Box::new(|_| Ok(None)));
         self
     }
 
@@ -214,6 +228,19 @@ impl Kinds {
         self
     }
 
+    /// Adds a value of `router.scheduler`.
+    pub fn scheduler<K: KeySet + 'static, S: Scheduler + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K) -> Result<S, Invalid>,
+    ) -> Self {
+        let build: Box<BuildScheduler> = Box::new(move |given| Ok(Some(Box::new(new(given.parse()?)?))));
+        self.schedulers.add::<K>(name, about, build);
+        self.states.push(StateType::of::<S::State>());
+        self
+    }
+
     /// Makes these the kinds of every [`Network`](crate::network::Network) in this program. Call it first thing in `main`,
     /// since hosts and workers start there too. A program that does not has the built-in kinds.
     ///
@@ -247,6 +274,11 @@ impl Kinds {
                 .check_choice(balancer)
                 .map_err(|error| error.within("load_balancing").within("transport"))?;
         }
+        if let Some(scheduler) = &given.router.scheduler {
+            self.schedulers
+                .check_choice(scheduler)
+                .map_err(|error| error.within("scheduler").within("router"))?;
+        }
         for (number, entry) in given.traffic.iter().enumerate() {
             self.patterns.check(entry).map_err(|error| error.within(number).within("traffic"))?;
         }
@@ -259,6 +291,7 @@ impl Kinds {
         self.rules.describe(&mut tables["routing"]);
         self.controls.describe_choice(&mut tables["transport"]["properties"]["congestion_control"]);
         self.balancers.describe_choice(&mut tables["transport"]["properties"]["load_balancing"]);
+        self.schedulers.describe_choice(&mut tables["router"]["properties"]["scheduler"]);
         self.patterns.describe(&mut tables["traffic"]["items"]);
     }
 }

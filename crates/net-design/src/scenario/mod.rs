@@ -133,6 +133,8 @@ pub struct Router {
     /// For `ethernet`: the shares of an output that priority classes get while they all wait, by `class` and the lowest first.
     /// Each is from 1 to 1,000. Default: a higher class always goes first.
     pub class_weights: Option<Vec<u64>>,
+    /// For `ethernet`: how an output picks among priority classes. A program can add its own. Default: `priority`.
+    pub scheduler: Option<KindChoice>,
     /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra

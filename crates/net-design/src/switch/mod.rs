@@ -1,20 +1,22 @@
 //! What Ethernet switches are like, from the keys of `[router]`.
 
 pub mod features;
-pub mod weights;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Random, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_base::link::{Link, LinkKind, Tier, VariantId};
 use warpsim_net_base::scenario::keys::Keys;
+use warpsim_net_base::scenario::registry::KindChoice;
 use warpsim_net_topology::topology::wires;
 
 use self::features::Features;
-use self::weights::Weights;
 use crate::parts::Parts;
 use crate::path::{Paths, bytes_in};
+use crate::scenario::kinds::Kinds;
 use crate::scenario::{self, Forwarding};
+use crate::scheduling::{self, AnyScheduler};
+use crate::weights::Weights;
 
 const KEYS: Keys = Keys("router");
 const LARGEST_QUEUE: Bytes = Bytes(1 << 28);
@@ -33,7 +35,7 @@ pub struct SwitchDesign {
     /// One more than the highest priority class of any traffic.
     pub classes: u8,
     /// Without these, a higher class always goes first.
-    pub class_weights: Option<Weights>,
+    pub scheduler: Option<Box<dyn AnyScheduler>>,
     pub buffer: Buffer,
     /// By variant of router.
     sizes: Vec<Sizes>,
@@ -285,10 +287,9 @@ impl SwitchDesign {
             given.control_weight.map(|weight| KEYS.within("control_weight", weight, 1..=u32::MAX.into()));
         let control_weight = control_weight.transpose()?.map(|weight| weight as u32);
         let classes = parts.classes.iter().max().map_or(1, |highest| highest + 1);
-        let class_weights = given.class_weights.as_deref().map(|it| Weights::new(it, parts.classes));
         let design = Self {
             classes,
-            class_weights: class_weights.transpose()?.filter(|_| classes > 1),
+            scheduler: scheduler(given, parts.classes)?.filter(|_| classes > 1),
             buffer,
             sizes,
             limits,
@@ -386,10 +387,27 @@ impl SwitchDesign {
     }
 }
 
+/// There is none for strict priority.
+fn scheduler(
+    given: &crate::scenario::Router,
+    classes: &[u8],
+) -> Result<Option<Box<dyn AnyScheduler>>, Invalid> {
+    let chosen = given.scheduler.clone().unwrap_or(KindChoice::named("priority"));
+    let (kind, keys) = Kinds::installed().schedulers.select(&chosen.table, scheduling::KEYS)?;
+    match ((kind.build)(&keys)?, &given.class_weights) {
+        (None, Some(weights)) => Ok(Some(Box::new(Weights::new(weights, classes)?))),
+        (Some(_), Some(_)) => {
+            let problem = format!("the scheduler \"{}\" does not read these", kind.name);
+            Err(KEYS.invalid("class_weights", problem, "leave them out, or `router.scheduler`"))
+        }
+        (scheduler, None) => Ok(scheduler),
+    }
+}
+
 fn span(sizes: impl Iterator<Item = Bytes> + Clone) -> String {
     match (sizes.clone().min().unwrap_or_default(), sizes.max().unwrap_or_default()) {
-        (least, most) if least == most => most.to_string(),
-        (least, most) => format!("{least} to {most}"),
+        (least, most) if least == most => format!("{most:.4}"),
+        (least, most) => format!("{least:.4} to {most:.4}"),
     }
 }
 

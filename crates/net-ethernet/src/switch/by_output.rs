@@ -168,7 +168,7 @@ impl Switch {
         let class = if design.classes == 1 {
             Some(0)
         } else {
-            sole_class(port, data).filter(|_| design.class_weights.is_none())
+            sole_class(port, data).filter(|_| design.scheduler.is_none())
         };
         let longest = usual.full.length.max(usual.ack.length);
         let booked_until = port

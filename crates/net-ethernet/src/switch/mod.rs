@@ -125,7 +125,7 @@ impl Switch {
             due: Time::MAX,
             fork: topology.fork(id),
             derived: Derived::default(),
-            queues: Queues::new(ports.len(), design.classes),
+            queues: Queues::new(ports.len(), design.classes, design.scheduler.as_deref()),
             control: ControlQueues::default(),
             lags: Lags::default(),
             ports,

@@ -183,13 +183,9 @@ impl Output<'_> {
     #[inline(always)]
     pub fn send_next(&mut self, cx: &mut Context) -> Option<Departure> {
         let (mut class, start) = (self.port.next_class()?, cx.now());
-        if let Some(weights) = &self.network.ethernet().switch.class_weights {
-            class = super::queues::choose(
-                weights,
-                self.queues,
-                self.port.backlogged & !self.port.paused,
-                self.network.transport.header,
-            );
+        if let Some(scheduler) = self.network.ethernet().switch.scheduler.as_deref() {
+            let (ready, header) = (self.port.backlogged & !self.port.paused, self.network.transport.header);
+            class = self.totals.schedule(scheduler, (self.id, self.queues), (start, ready), header);
         }
         let (network, port) = (self.network, &mut *self.port);
         let queue = &mut self.queues[usize::from(class)];
@@ -216,7 +212,7 @@ impl Output<'_> {
     #[cold]
     #[inline(never)]
     fn add_telemetry(self, start: Time, frame: Frame, cx: &mut Context) {
-        let is_strict = self.network.ethernet().switch.class_weights.is_none();
+        let is_strict = self.network.ethernet().switch.scheduler.is_none();
         let class = if is_strict { frame.class() } else { 0 };
         let lower_waiting = self.queues[..class.into()].iter().map(Queue::bytes).sum();
         let lower_sent = self.records.count_sent(self.id, class, self.bytes_of(&frame));

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_at};
-use warpsim_net_base::containers::port_set::bits;
+use warpsim_model::{Portable, Time, prefetch_at};
 use warpsim_net_base::ids::PortId;
-use warpsim_net_design::switch::weights::Weights;
+use warpsim_net_base::state::AnyState;
+use warpsim_net_design::scheduling::{AnyScheduler, Backlog, Waiting};
 use warpsim_net_design::wire::frame::{Flag, Frame};
 
 use super::ring::Ring;
@@ -20,23 +20,42 @@ pub struct Queues {
     pub totals: Totals,
 }
 
-#[derive(Default, Serialize, Deserialize, Portable)]
+#[derive(Serialize, Deserialize, Portable)]
 pub struct Totals {
     pub bytes: u64,
+    /// What a scheduler remembers of each output, if there is one.
+    schedules: Vec<AnyState>,
+}
+
+impl Totals {
+    /// Has the `scheduler` pick one of the `ready` classes, which are bits, among an `output`'s queues.
+    #[inline(never)]
+    pub fn schedule(
+        &mut self,
+        scheduler: &dyn AnyScheduler,
+        (output, queues): (PortId, &[Queue]),
+        (now, ready): (Time, u8),
+        header: u32,
+    ) -> u8 {
+        let backlog = |class| {
+            let queue = &queues[usize::from(class)];
+            Backlog { bytes: queue.bytes, first_bytes: queue.first().payload() + header }
+        };
+        scheduler.choose(&mut self.schedules[output.index()], &Waiting::new(now, ready, &backlog))
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize, Portable)]
 pub struct Queue {
     frames: Ring,
     bytes: u32,
-    /// If classes have weights: how far it is ahead of its share of the link.
-    pub lead: u32,
 }
 
 impl Queues {
-    pub fn new(ports: usize, classes: u8) -> Self {
+    pub fn new(ports: usize, classes: u8, scheduler: Option<&dyn AnyScheduler>) -> Self {
+        let schedules = scheduler.iter().flat_map(|it| (0..ports).map(|_| it.start())).collect();
         let queues = vec![Queue::default(); ports * usize::from(classes)];
-        Self { queues, classes: classes.into(), totals: Totals::default() }
+        Self { queues, classes: classes.into(), totals: Totals { bytes: 0, schedules } }
     }
 
     #[inline(always)]
@@ -143,15 +162,4 @@ impl fmt::Debug for Queues {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_list().entries(self.iter()).finish()
     }
-}
-
-/// Picks one of the `ready` classes, which are bits, and charges it for its first packet, with its `header`. The highest wins a tie.
-#[inline(never)]
-pub(super) fn choose(weights: &Weights, queues: &mut [Queue], ready: u8, header: u32) -> u8 {
-    let turn = |&class: &u32| (queues[class as usize].lead, !class);
-    let class = bits(ready.into()).min_by_key(turn).expect("a class is ready") as usize;
-    let (least, bytes) = (queues[class].lead, queues[class].first().payload() + header);
-    queues.iter_mut().for_each(|queue| queue.lead = queue.lead.saturating_sub(least));
-    queues[class].lead = weights.lead_for(bytes, class);
-    class as u8
 }

@@ -1,9 +1,7 @@
 //! Where each router and endpoint is: its number, its name, its server and its LP.
 
 pub(crate) mod addresses;
-pub mod divisor;
 pub(crate) mod islands;
-pub mod names;
 pub mod numbering;
 pub mod placement;
 pub mod servers;

@@ -6,8 +6,8 @@
 use foldhash::HashMap;
 use warpsim_model::Invalid;
 
+use crate::divisor::SmallDivisor;
 use crate::ids::{EndpointId, RouterId};
-use crate::layout::divisor::SmallDivisor;
 use crate::scenario::keys::Keys;
 use crate::topology::Topology;
 

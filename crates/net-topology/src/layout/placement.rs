@@ -5,13 +5,13 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Invalid, LpId, Segment, TieOrder, Time};
 
+use crate::divisor::{Divisor, SmallDivisor};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::layout::addresses::Addresses;
-use crate::layout::divisor::{Divisor, SmallDivisor};
-use crate::layout::names::Names;
 use crate::layout::numbering::Numbering;
 use crate::layout::servers::Servers;
 use crate::link::{LinkKind, Links, Tier};
+use crate::names::Names;
 use crate::scenario::keys::Keys;
 use crate::scenario::number_or_text::NumberOrText;
 use crate::topology::Topology;

@@ -2,8 +2,8 @@
 
 use warpsim_model::{Bandwidth, Inputs, Invalid, Time};
 
-use crate::layout::names::Names;
 use crate::link::{LinkKind, Links, Tier};
+use crate::names::Names;
 use crate::scenario::keys::Keys;
 use crate::scenario::server_keys::ServerKeys;
 

@@ -4,7 +4,7 @@ use warpsim_model::Invalid;
 
 use super::wiring::{Topology, wires};
 use crate::ids::{PortId, RouterId};
-use crate::layout::names::Names;
+use crate::names::Names;
 use crate::scenario::keys::Keys;
 use crate::scenario::number_or_text::NumberOrText;
 

@@ -18,8 +18,8 @@ use super::fork::Fork;
 use super::shape::{Shape, Size, largest};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::containers::port_set::PortSet;
+use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::layout::divisor::Divisor;
 use crate::link::{LinkKind, Tier};
 
 pub const ABOUT: &str = "Any folded Clos network, tier by tier. Its leaves are numbered first.";

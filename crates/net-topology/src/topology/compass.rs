@@ -2,8 +2,8 @@
 
 use std::hint::select_unpredictable as select;
 
+use crate::divisor::SmallDivisor;
 use crate::ids::RouterId;
-use crate::layout::divisor::SmallDivisor;
 
 /// The first of the parallel links from one group to another. Each of the others joins the next two routers round.
 #[derive(Clone, Copy)]

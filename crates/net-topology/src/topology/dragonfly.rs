@@ -14,8 +14,8 @@ use super::global_links::{End, GlobalLinks};
 use super::shape::{Shape, Size, largest, links_between_halves};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::containers::port_set::PortSet;
+use crate::divisor::SmallDivisor;
 use crate::ids::{PortId, RouterId};
-use crate::layout::divisor::SmallDivisor;
 use crate::link::{LinkKind, Tier};
 
 pub const ABOUT: &str =

@@ -13,8 +13,8 @@ use super::global_links::{End, GlobalLinks};
 use super::shape::{Shape, Size, largest};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::containers::port_set::PortSet;
+use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::layout::divisor::Divisor;
 use crate::link::{LinkKind, Tier};
 
 pub const ABOUT: &str = "Groups that are two-tier fat trees, whose spines have equally many global links to each other \

@@ -13,8 +13,8 @@ use super::fork::Fork;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::containers::port_set::PortSet;
+use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::layout::divisor::Divisor;
 use crate::link::{LinkKind, Tier};
 
 pub const ABOUT: &str = "A folded Clos network. Its leaves are numbered first.";

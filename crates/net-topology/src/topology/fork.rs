@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
+use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::layout::divisor::Divisor;
 
 /// Its first ports lead up. The rest lead down to its children in turn, each of which has a run of the leaves below it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]

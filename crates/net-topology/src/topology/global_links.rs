@@ -11,7 +11,7 @@ use warpsim_model::{Invalid, Warning};
 
 use super::blueprint::{Blueprint, KEYS};
 use super::shape::links_between_halves;
-use crate::layout::divisor::Divisor;
+use crate::divisor::Divisor;
 
 const KEY: &str = "global_links_per_router";
 

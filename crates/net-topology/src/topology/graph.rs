@@ -1,5 +1,5 @@
 //! Any wiring, read from a file. A router's ports are in the order in which the file names its links,
-//! followed by those for its endpoints. Endpoints keep the file's numbers, and [`Names`](crate::layout::names::Names) has those of the routers.
+//! followed by those for its endpoints. Endpoints keep the file's numbers, and [`Names`](crate::names::Names) has those of the routers.
 
 mod classes;
 

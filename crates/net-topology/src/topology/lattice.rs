@@ -7,8 +7,8 @@ use warpsim_model::{Invalid, LpId};
 use super::blueprint::{Blueprint, KEYS, Paths};
 use super::shape::{Shape, Size, largest};
 use super::wiring::Trip;
+use crate::divisor::Divisor;
 use crate::ids::RouterId;
-use crate::layout::divisor::Divisor;
 use crate::link::{LinkKind, Tier};
 
 #[derive(Deserialize, JsonSchema)]

@@ -11,8 +11,8 @@ use super::fork::Fork;
 use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::containers::port_set::PortSet;
+use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::layout::divisor::Divisor;
 use crate::link::{LinkKind, Tier};
 
 /// The keys that every kind of topology has.

@@ -8,8 +8,8 @@ use super::cables;
 use super::relinked::{Relink, Relinked};
 use super::wiring::{Topology, Wire, wires};
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::layout::names::Names;
 use crate::link::{Condition, LinkKind, Links};
+use crate::names::Names;
 use crate::scenario::Slow;
 use crate::scenario::keys::Keys;
 

@@ -292,7 +292,11 @@ impl<'a> Blueprint<'a> {
             return Err(self.keys.invalid(key, problem, format!("one can send {} at most", u32::MAX)));
         }
         if duration > LONGEST.0 as f64 {
-            let problem = format!("this traffic would last {:.0} hours of virtual time", duration / 3.6e15);
+            let problem = format!(
+                "this traffic would last {:.0} hours of virtual time, and an entry may last {}",
+                duration / 3.6e15,
+                LONGEST.0 / 3_600_000_000_000_000
+            );
             return Err(self.keys.invalid(key, problem, "send less, or send it faster"));
         }
         Ok(self.start + Time(duration as u64))

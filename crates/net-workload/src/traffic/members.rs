@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::slots::Slots;
 use crate::ids::EndpointId;
-use crate::layout::divisor::Divisor;
+use warpsim_net_topology::divisor::Divisor;
 
 /// Some endpoints, each with a *rank* among them, from 0. Only built-in kinds let an endpoint have several.
 #[derive(Clone, Debug)]

@@ -78,9 +78,7 @@ impl<'a> Footprint<'a> {
         ];
         let negligible = (self.estimate().0.0 as f64).max(NEGLIGIBLE_BYTES);
         let significant = risks.into_iter().filter(|&(_, bytes)| bytes > negligible);
-        significant
-            .map(|(risk, bytes)| format!("{risk} (up to {:.0} MiB more)", bytes / f64::from(1 << 20)))
-            .collect()
+        significant.map(|(risk, bytes)| format!("{risk} (up to {:.2} more)", Bytes(bytes as u64))).collect()
     }
 
     fn devices(&self) -> f64 {

@@ -111,7 +111,7 @@ impl View<'_> {
         let shuns_slow_links = links.numbers().any(|link| links.condition(link).share < 1.0)
             && self.spreading() == Spreading::Even
             && !self.is_lossless();
-        let has_weights = network.ethernet.as_ref().is_some_and(|it| it.switch.class_weights.is_some());
+        let has_scheduler = network.ethernet.as_ref().is_some_and(|it| it.switch.scheduler.is_some());
         let spots = [
             (links.given.loss > 0.0, "links.loss", "packets that links corrupt"),
             (has_errors, errors_key, "packets that links corrupt"),
@@ -120,7 +120,11 @@ impl View<'_> {
             (goes_back, "transport.recovery", "go-back-N where packets overtake each other"),
             (!network.circuits.are_none(), "circuits", "circuits that change"),
             (network.forest.count() > 0, "router.reduction", "switches that reduce"),
-            (has_weights, "router.class_weights", "classes that share by weight"),
+            (
+                has_scheduler,
+                "router.class_weights",
+                "classes that share by weight, or by a `router.scheduler`",
+            ),
             (!network.deadlock.is_rule_built_in, "routing.kind", "a routing rule of your own"),
             (network.routing.waypoints_from < u64::MAX, "routing.kind", "packets that go by waypoints"),
             (!network.probes.is_empty(), "output.probes", "probes, since it has no queues to sample"),

@@ -131,6 +131,31 @@ fn swift_fills_a_flooded_link_with_few_trims_however_it_is_run() {
 }
 
 #[test]
+fn its_scheduler_serves_the_longer_queue_however_it_is_run() {
+    let program = Program::at(&PROGRAM, &locate("examples/ethernet.toml"));
+    let flood = |first: u32, count: u32, class: u8| {
+        let ends = format!("endpoints={{first={first},count={count}}},to=[0],class={class}");
+        format!("{{kind=\"incast\",{ends},size=\"64KiB\",messages=1,arrivals=\"together\"}}")
+    };
+    let run = |flags: &str| {
+        program.run(&format!(
+            "--lenient --set router.queue=1MiB --set traffic=[{},{}] {flags}",
+            flood(1, 2, 0),
+            flood(3, 1, 1)
+        ))
+    };
+    let longest = "--set router.scheduler={kind=\"longest\",burst=2}";
+    let (strict, own) = (run("--sequential"), run(&format!("{longest} --sequential")));
+    let higher = |run| figure(run, "traffic/1/message_latency_ps/max");
+    assert!(higher(&own) > 1.5 * higher(&strict), "{} and {}", higher(&own), higher(&strict));
+    for way in ["--workers 3 --optimism unbounded", "--check-handlers"] {
+        assert_eq!(run(&format!("{longest} {way}")).result(), own.result(), "{way}");
+    }
+    let (status, said) = command(&format!("check ../ethernet.toml {longest} --set router.class_weights=[1]"));
+    assert!(status == Some(2) && said.contains("does not read these"), "{said}");
+}
+
+#[test]
 fn its_load_balancer_parts_flows_that_have_met_however_it_is_run() {
     let program = Program::at(&PROGRAM, &locate("examples/ethernet.toml"));
     let run = |patience: u32, way: &str| {

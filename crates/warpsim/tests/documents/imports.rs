@@ -106,7 +106,9 @@ fn imports(folder: &Path) -> Imports {
 /// The same among the files and folders that lie side by side, where a folder stands for all that is in it.
 fn among_neighbours(imports: &Imports) -> Imports {
     let mut neighbours = Imports::from_iter(imports.keys().map(|module| (module.clone(), BTreeSet::new())));
-    for (module, other) in imports.iter().flat_map(|(module, all)| all.iter().map(move |other| (module, other))) {
+    for (module, other) in
+        imports.iter().flat_map(|(module, all)| all.iter().map(move |other| (module, other)))
+    {
         let [from, to] = [module, other].map(|name| Vec::from_iter(name.split_terminator("::")));
         if let Some(fork) = from.iter().zip(&to).position(|(one, other)| one != other) {
             neighbours.entry(from[..=fork].join("::")).or_default().insert(to[..=fork].join("::"));

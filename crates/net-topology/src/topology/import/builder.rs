@@ -8,7 +8,7 @@ use warpsim_model::LpId;
 use super::options::BothWays;
 use super::rating::Rating;
 use super::wiring::{Cable, Wiring};
-use crate::layout::names::Names;
+use crate::names::Names;
 use crate::table_file::cell;
 use crate::text_file::{Flaw, at};
 

@@ -6,7 +6,7 @@ use warpsim_model::Time;
 
 use super::rating::Rating;
 use crate::ids::RouterId;
-use crate::layout::names::Names;
+use crate::names::Names;
 use crate::scenario::server_keys::ServerKeys;
 use crate::text_file::Flaw;
 

@@ -18,7 +18,7 @@ pub fn algorithms(program: &impl Program) -> Vec<String> {
         (*least, *most) = (it.vector.min(*least), it.vector.max(*most));
     }
     let lines = found.into_values().map(|(it, [least, most])| {
-        let sizes = if least == most { format!("{most}") } else { format!("{least} to {most}") };
+        let sizes = if least == most { format!("{most:.4}") } else { format!("{least:.4} to {most:.4}") };
         let operation = quoted(it.operation).replace('"', "");
         let protocol = it.protocol.map_or(String::new(), |it| format!(" and {}", quoted(it)));
         format!("{operation} of {sizes} among {} ranks, by {}{protocol}", it.ranks, quoted(it.algorithm))

@@ -1,11 +1,12 @@
 //! Sharing an output among classes by their weights, as in start-time fair queueing.
 //!
-//! Each queue has a *lead*: the bytes that it has sent beyond its share, divided by its weight. The one with the least goes
+//! Each class has a *lead*: the bytes that it has sent beyond its share, divided by its weight. The one with the least goes
 //! next. A class that has nothing to send, or is paused, loses its lead as others send, but saves nothing up.
 
 use warpsim_model::Invalid;
 use warpsim_net_base::scenario::keys::Keys;
 
+use crate::scheduling::{Scheduler, Waiting};
 use crate::wire::frame::Frame;
 
 const HEAVIEST: u64 = 1000;
@@ -33,10 +34,19 @@ impl Weights {
         }
         Ok(Self(weights))
     }
+}
 
-    /// The lead that a `class` gets by sending so many `bytes`.
-    #[inline]
-    pub fn lead_for(&self, bytes: u32, class: usize) -> u32 {
-        (bytes << FRACTION) / self.0[class]
+impl Scheduler for Weights {
+    /// The leads, by class.
+    type State = [u32; Frame::CLASSES as usize];
+
+    /// The highest class wins a tie.
+    fn choose(&self, leads: &mut Self::State, waiting: &Waiting) -> u8 {
+        let turn = |&(class, _): &(u8, _)| (leads[usize::from(class)], !class);
+        let (class, backlog) = waiting.ready().min_by_key(turn).expect("a class is ready");
+        let least = leads[usize::from(class)];
+        leads.iter_mut().for_each(|lead| *lead = lead.saturating_sub(least));
+        leads[usize::from(class)] = (backlog.first_bytes << FRACTION) / self.0[usize::from(class)];
+        class
     }
 }
