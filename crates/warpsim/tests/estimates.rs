@@ -307,8 +307,16 @@ fn what_flows_are_blind_to_is_refused_before_a_folder_is_claimed() {
 fn what_flows_know_little_of_gets_a_warning() {
     let incast = "{ kind = 'incast', arrivals = 'together', messages = 1, size = '4MiB', endpoints = { first = 8, count = 8 }, to = [0] }";
     let victim = "{ kind = 'allreduce', size = '4MiB', start = '50us', endpoints = { list = [1, 17] } }";
-    let cases: [(&[&str], &[&str]); 7] = [
+    let cases: [(&[&str], &[&str]); 9] = [
         (&[], &[]),
+        (&["no_control"], &["transport = { kind = 'uet', congestion_control = 'none' }"]),
+        (
+            &["per_message"],
+            &[
+                "transport = { kind = 'uet', connections = 'per-message' }",
+                "topology = { kind = 'clos', children = [8, 4], parents = [1, 8], planes = 2 }",
+            ],
+        ),
         (&["dcqcn"], &["transport = { kind = 'roce' }", "router = { kind = 'ethernet', delay = '300ns' }"]),
         (
             &["tuned_control"],

@@ -58,6 +58,9 @@ impl<'a> Footprint<'a> {
         let (messages, packets) = (self.sum(|volume| volume.messages), self.sum(|volume| volume.packets));
         let all_through_one_link = self.sum(|volume| volume.wire_time);
         let is_lossy = self.network.links.numbers().any(|kind| self.network.links.corruption(kind, 1) > 0.0);
+        // A job's messages wait for earlier ones, and so can't pile up.
+        let traffic = self.network.traffic.iter().filter(|it| !it.reacts() || it.offered_load().is_some());
+        let unprompted: f64 = traffic.map(|pattern| pattern.volume().messages).sum();
         let risks = [
             (
                 "if the network saturates, packets fill its buffers",
@@ -73,7 +76,7 @@ impl<'a> Footprint<'a> {
             ),
             (
                 "if Ethernet sources are overloaded, they keep a record of each message that waits",
-                if self.network.nic.is_some() { messages * FLOW_BYTES } else { 0.0 },
+                if self.network.nic.is_some() { unprompted * FLOW_BYTES } else { 0.0 },
             ),
         ];
         let negligible = (self.estimate().0.0 as f64).max(NEGLIGIBLE_BYTES);

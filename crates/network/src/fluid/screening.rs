@@ -73,6 +73,16 @@ impl View<'_> {
                 "Flows fill their links, whatever the keys of `transport.congestion_control` say. With yours, packets may not.",
             ),
             (
+                network.nic.as_ref().is_some_and(|nic| nic.control_name == "none" && !nic.is_lossless),
+                "no_control",
+                "With no congestion control, flows that meet lose many packets. The estimate may be far too short.",
+            ),
+            (
+                network.nic.as_ref().is_some_and(|nic| nic.connections.is_none()) && network.planes() > 1,
+                "per_message",
+                "With a connection for each message, planes are loaded unevenly. The estimate may be out by two thirds.",
+            ),
+            (
                 network.ethernet.is_none() && network.router.queueing == Queueing::Fifo,
                 "head_of_line",
                 "Packets that wait in FIFOs block those behind them, and flows don't. The estimate may be far too short.",
