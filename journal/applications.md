@@ -96,3 +96,67 @@ A peer's only part now lies in its slot of a linearly probed map. That slot is p
 Inference's profile is now flat: no function has over 8%. A message's manifest, close and timer are wide events that go through a visit's heap, and each end builds a connection and walks the path for its round trip.
 The next step is a path for a message of one packet that opens no connection, and carries its manifest in the packet. That would change every digest, and was not tried.
 At 16,384 ranks, DeepSeek's costliest functions after the endpoints' loop are its scale-up ports' queues (7%) and its mailboxes (6%), which nothing prefetches. A halo's is the switch's batch (15%).
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### What happens to a request
+
+1. It arrives after a gap that has a gamma distribution. Requests are dealt to the instances in turn, and within one to the ranks of its expert group.
+2. It joins the instance's next *pass* through the model, with as many waiting requests as `batch` and `batch_tokens` allow.
+3. After the pass, each rank sends its part of the request's cache to its counterpart in a decoding instance. That is `prompt` × `layers` × `kv_width` elements in all. **The first token** counts once all of it has come.
+4. It joins that instance's batch as soon as there is room, gets a token in each pass, and leaves with its last.
+
+In a pass, each layer does steps 2 to 7 of training for the tokens of the batch, with attention to earlier tokens only. A computation takes the time of its operations, or of
+reading its weights and caches at `memory_bandwidth`, whichever is longer. By default that is `host.memory_bandwidth`, or else a byte for each 200 operations. A pipeline of p stages has p batches under way.
+A rank with no tokens still sends a byte to each peer in an all-to-all.
+
+It leaves out the limits of memory, the reuse of prefixes, prompts that are cut into chunks, speculative decoding, and any overlap of a batch's computing with its own collectives.
+Requests, answers and the scheduler's orders take no bandwidth.
+
+### What is measured
+
+| key in `network.traffic` | meaning |
+| --- | --- |
+| `time_to_first_token_ps` | from a request's arrival, with the fields of [a latency](../docs/results.md) |
+| `time_per_token_ps` | the gaps before all later tokens, with the same fields |
+| `requests_per_second`, `tokens_per_second` | all requests, and all tokens of output, over the time from the first arrival to the last token |
+| `ranks`, `requests`, `unanswered_requests` | If a request waits for ever, for a message that was lost, the two rates are null. |
+
+With `output.measure`, only the waits that begin in that window count. The report has these figures and a timeline.
+
+`warpsim saturate` needs the job to be the first entry. It has all `requests` come at once, and doubles their number until filling and draining the batches takes under a tenth of the run,
+three times in a row and after the last fault or repair.
+The limit, `rate` in `saturation.json`, is the last run's further requests over its further time, or what that run served if this is more. `curve` has the latencies at 25, 50, 75 and 90% of it. A service with a bound on its latency can take less: give the bound as an expectation, and the search [finds that rate too](../docs/saturation.md#the-most-load-that-meets-a-target).
+
+### Phases
+
+With `after = "NAME"`, an entry begins at each endpoint when the earlier entry of that `name` has finished there. Its `start` is then a pause. There is no barrier, unless you put one between them:
+
+```toml
+[[traffic]]
+name = "wait"
+after = "halo"
+kind = "collective"
+operation = "barrier"
+```
+
+| entry | can follow another | has finished at an endpoint |
+| --- | --- | --- |
+| a collective, halo, sweep, training job, Chakra trace or SimAI workload | yes | when all its ranks there have |
+| `rpc` | yes | when that client has its last response |
+| a stream with `messages` | yes, but it is then neither measured in its steady state nor checked for saturation | when it has created its last |
+| any other trace | yes, and its times count from then | It can't be followed. |
+| `inference`, or a stream with a `duration` | no | It can't be followed. |
+
+At an endpoint that has no part in the named entry, an entry waits for whatever that one would have waited for, and for its `start`.
+A job's time counts from when its first rank begins, so it includes waiting for the ranks that come late. A [what-if](../docs/what-if.md) that changes the traffic of such a scenario runs from time zero.
+
+### Several ranks on an endpoint
+
+`ranks_per_endpoint = 4` gives each of `endpoints` four consecutive ranks. For any other placement, list an endpoint once for each rank: `endpoints = { list = [0, 1, 0, 1] }`. It can have 256.
+This works for collectives, halos, sweeps, and traces other than Chakra's and SimAI's.
+
+Each rank computes by itself. They share their endpoint's link, and its [costs for each message](../docs/jobs.md#host-costs).
+A message between two of them takes `host.message_overhead` and its size at `host.copy_rate`, which by default is no time. It is not among the network's `messages`.

@@ -74,3 +74,62 @@ Three files of four are a whole trace of three ranks, so something else must tel
 To refuse every other trace with fewer files than endpoints is the simplest rule. It would also refuse each released scenario that runs a small trace on a large network, such as
 `a_what_if_notices_that_files_of_a_trace_have_come_or_gone` with its four ranks on eight endpoints. So a trace still runs, with the warning, if its files divide the endpoints evenly and
 are more than one short. That misses the loss of exactly half of the files, and a loss such as that of one file in four on twelve endpoints.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Chakra traces
+
+A [Chakra](https://github.com/mlcommons/chakra) trace records what each rank of a real or generated job does. Name rank 0's file:
+
+```toml
+[host]
+flops = 4e14
+
+[[traffic]]
+kind = "trace"
+file = "llama/trace.0.et"
+element = "2B"   # STAGE counts elements, and ASTRA-sim's examples count bytes
+```
+
+Rank N's file is `trace.N.et`. A node starts when all its `data_deps` and `ctrl_deps` have finished, whatever the file's order. As in ASTRA-sim, a rank has
+a GPU and a host, which work side by side. Each does one thing at a time, in the order in which those became ready, and then by id. Only the GPU's time counts as computing in
+`exposed_communication_ps`.
+
+| node | what it does |
+| --- | --- |
+| compute | Takes its `duration_micros` on the GPU, or on the host if it has `is_cpu_op`. With no duration it takes `num_ops` / `host.flops`, or `tensor_size` / `memory_bandwidth` if that is given and longer. |
+| load, store, storage, data operation, metadata | Takes its duration, or else its size / `storage_bandwidth`. These run one at a time beside the GPU, or on the host with `is_cpu_op`. |
+| collective | Runs by `algorithm`, as in a training job. `comm_size` is a rank's input, so that of an all-gather is a block. In an all-to-all each rank may have its own, which it splits evenly, and the largest decides the default algorithm. A barrier is an empty `bruck` all-gather, and a root is its group's first rank. |
+| send | Finishes when its message has arrived, as in ASTRA-sim, and word of that has come back. That takes the latency of an idle path. It does not wait for the receive to start. The k-th in its file with some `comm_dst` and `comm_tag` is for the k-th such receive. |
+| receive | Finishes when all of that message has arrived. |
+
+The recorded duration of a communication is not used, and nor are `start_time_micros`, `tid` and `comm_priority`.
+
+#### Groups
+
+| a collective has | its ranks |
+| --- | --- |
+| a `pg_name` (or `comm_group`) | Those that `trace.json` lists for it, as in `{"1": [0, 1]}`, or else those that the trace's own metadata does. `"0"` is all ranks by default. |
+| an `involved_dim` that leaves a dimension out | Those that differ from its own only in the dimensions involved. Give the grid, as in `dimensions = [8, 4]`: the first varies fastest, as in ASTRA-sim's `npus_count`. |
+| neither | All. |
+
+The k-th collective of a group is the same one in each member's file. **A group's collectives run one at a time,** and those of different groups overlap. All members keep one order,
+which is that in which the collectives become ready when the trace is played on an idle network before the run.
+
+#### Traces from PyTorch
+
+The output of `chakra_trace_link` and `chakra_converter` is read as it is. Groups come from its `process_group:init` node, and the peers of sends and receives from the arguments of
+their calls. The kernels of one `stream` run in the order of their ids, as far as their dependencies allow. A trace of the host alone is refused, since it has none of its communication.
+
+Mind two things that such a trace lacks. It seldom says that a kernel waits for one on another stream, so communication may overlap more than it really could. And a host's call that waited for
+the network keeps its recorded duration. Both make the job look less sensitive to the network than it is, so a warning names the first node of either kind.
+
+#### What is refused
+
+A trace is refused, with the file, the node and the reason, if a file is damaged or missing, if a dependency, group, peer or counterpart is not there, if counterparts differ in size or type,
+or if nodes wait for each other, even by way of other ranks. It is also refused if it needs `host.flops`, `storage_bandwidth` or `dimensions`, and the scenario lacks that key.
+
+A trace that has lost its last file looks like a smaller job. So one with fewer files than there are endpoints needs `endpoints = { count = N }`, unless PyTorch's metadata, `dimensions`, or a
+`trace.json` that lists every rank tells their number, or it is one file that never communicates. One with more files than PyTorch's metadata tells is refused too.

@@ -62,3 +62,53 @@ Of the seeds from 1,000 to 3,999:
 | PFC | 0 | 609 | 257 | 331 |
 
 With the detours and the turns at waypoints left out of the graph on purpose, 12 of the first 220 jams were called free and deadlocked.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Virtual channels
+
+Routing gives a packet a *class* on each link. No cycle of packets can wait for each other within a class, and classes are
+taken in a fixed order, so there is no deadlock. Acknowledgements need none of their own, because an endpoint never refuses
+a packet, however many acknowledgements it has yet to send.
+
+| paths | classes | rule |
+| --- | --- | --- |
+| fat tree, Clos, dragonfly+; dimension order on a mesh or HyperX | 1 | |
+| dragonfly | 2 | 1 from the global link on. With one group, or one router in each, 1 class is enough. |
+| dimension order on a torus | 2 | 1 for the whole of a dimension in which the packet wraps round. No such packet gets half way round, so they close no ring. If no ring is longer than three, 1 class is enough. |
+| any order on a HyperX of n dimensions | 1 + ⌊n / 2⌋ | One more at each *valley*: a router that ranks below the one before and the one after. No two valleys are neighbours. In two dimensions, the second hop always takes class 1. |
+| any order on a mesh or a torus with r rings | 2<sup>n − 1</sup> (r + 1) | The directions of travel in all dimensions but the first, as bits, plus 2<sup>n − 1</sup> from each link that wraps round. If 1 + ⌊diameter / 2⌋ is less than that: one more at each valley. |
+| a graph that is a tree, a leaf-spine network or a fat tree | 1 | Routers are ranked from those with endpoints upwards, or else from router 0 downwards, if no shortest path between endpoints then has a valley. That is not tried if it would take more than a few seconds. |
+| any other graph | 1 + ⌊diameter / 2⌋ at most | One more at each valley. Routers rank by their distance from router 0, and then by a breadth-first search among those at one distance. In a graph of up to a few thousand routers, the valleys of that ranking and of the two above are counted, and the fewest decide. |
+| `valiant`, `ugal` | twice the above | The leg after the waypoint uses the upper half. |
+| the same by way of a dragonfly's group | 3 | One more at each global link. |
+| `progressive` | 5, or 4 by way of a group | As `ugal`, but both legs round a waypoint are one class higher. |
+| a detour | as many as it needs | The first class above all those, and one more at each valley. |
+
+Outside a graph, routers rank by their numbers.
+
+These classes have nothing to do with `traffic.class`. By default each is a channel, up to 255 (128 with two priority classes, 64 with up to four, and else 32). If `virtual_channels` is less, the higher classes share the last channel, and the
+network may deadlock. If it is a multiple, flows are hashed over each class's share; with `[hello]` or circuits, three are kept for detours first.
+The inventory counts all that a run used, and a run whose detours needed more than there were, or one with a path of 255 valleys, gets the warning `too_few_channels`.
+
+A deadlocked run ends like any other, once the senders have stalled or given up. `deadlocked` is true, `deadlock_cycle` names
+buffers that each wait for the next, and `packets.stuck` counts the data packets left in routers.
+
+#### The verdict on deadlock
+
+`warpsim check` builds the graph of *channel dependencies*, in which one buffer points to another if some packet in the first may wait for room in the second. A design whose graph has no
+cycle can't deadlock, under any traffic. Under PFC each input is one buffer. The graph has:
+
+- every shortest path between routers with endpoints, and every waypoint, on the channels that the scenario gives;
+- every shortest detour round dark circuits, and round the failed links that routers find out about, including those of packets that are under way while links die or come back.
+
+| `deadlock_free` | when |
+| --- | --- |
+| true | The graph has no cycle, or the switches drop packets instead of waiting. A design with more than 2²⁸ routers × ports is spared the graph if it has a channel for each class above, and for the longest detour that there can be. |
+| false | It has a cycle, which is listed. Whether packets ever fill it depends on the traffic. |
+| null | The rule is [your own](../docs/tutorial-extending.md), and the shortest paths that it may choose among have a cycle. Or the search would take more than 2²⁸ steps or 256 MiB, and has found no cycle in a part of the graph. A wiring from a file with more than 2²⁸ routers × links is not searched. |
+
+A run gets the warning `may_deadlock` unless the verdict is true. It builds no graph if its topology is built in and has a channel for each class. With the default
+channels it does not search the detours either, but counts the channels that they take, unless links change so often that three channels for each change would be more than a router can have.

@@ -62,3 +62,32 @@ cycle, and every test run checks that packets and credits balance.
 Nine faults were planted, one at a time: no second class in the dragonfly, after a waypoint, at a valley, for a detour, or after wrapping round; greetings
 counted as missed while still on their way; a gap in a message never closed; no credit for a lost packet; UGAL without its redraw. Eight failed a
 test. Uniform traffic never deadlocked a sprayed torus that lacked its wrap-round class, so the ring test now sprays too, and catches it.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Failures
+
+A link that is down loses every packet and greeting whose transmission starts in [`at`, `repair_at`), in both directions,
+just as a lossy link does. `router-down` takes down its endpoints' links too. `routers = [a, b]` means all the links between
+the two, unless `cable` picks one, in the order of the lower router's ports. `endpoint` means its link into every plane, unless `plane` picks one; no greetings cross it, so nothing routes round it. `random` draws distinct links between routers. Credits are never lost, as on hardware whose flow control resynchronises,
+so a link is whole after any outage.
+
+Unless its fault is `silent`, both routers of a link hold it dead for just as long as it is down. With `[hello]`, faults are `silent` by default. Packets that are already queued for a dead link are still sent, and lost.
+
+With `[hello]`, every router sends greeting k to its neighbouring routers at k × `every`, from k = 1. Just before, it declares
+a link dead if `dead_after` greetings that have had time to arrive have not. The link is alive from the next that does.
+Until a link first goes down, its greetings can change nothing, so they are no events unless `send_all` is set.
+`loss` spares greetings. Without `[hello]` nobody finds out about a silent failure.
+
+A router all of whose next hops are dead starts a **detour**: the packet follows a shortest path over the links that are not
+held dead anywhere, from that router to its destination, and is dropped if there is none. Paths that tie are chosen from the
+destination backwards, each router trying its ports in turn from one that the packet's hash picks. If links die or come back
+and the packet is no longer on its path, a new detour starts where it is. Finding a detour takes time in proportion to the failure, and not to the
+network: [`scenarios/detours/dead-links.toml`](../scenarios/detours/dead-links.toml) is the benchmark.
+
+#### Circuits
+
+A link that any `[[circuits]]` entry names is dark until one lights it. At an entry's `at`, the lit links that it does not name go dark. After its `reconfiguration` those that it names are lit, and any that were lit already have stayed so.
+A dark link loses packets as one that is down does, but not greetings. Both of its routers hold it dead from `drain` before it goes dark until it is lit, so packets take the other next hops, or a detour from where there is none.

@@ -25,3 +25,20 @@ changed output brings the author to the page.
 
 The command reference is the program's `--help`, pasted in by `scripts/schema`. Tables made from `clap`'s own description of the flags would look
 better, but need either a command that only this script uses, or a public type that only it needs.
+
+## A manual, and not a second copy of the code
+
+**The problem.** The manual had grown to 72,000 words. Each fix had added its corner case to a sentence, until the reference pages retold the code branch by branch.
+Users who tried it missed the traps, which lay at the ends of long sentences, and one warning's table cell had 190 words.
+
+| option | what decided it |
+| --- | --- |
+| Compress the sentences further | That is how they had become riddles. |
+| Delete the fine rules, and point to the code | Tests hold the model to those rules, and someone who must account for a figure needs them in words. |
+| A second, longer manual in `docs/` | A newcomer can't tell which of two pages on one subject to read, and a search finds both. |
+| **Rewrite each page around one question, and move the fine rules to the journal** | Chosen. They stand as "The rules in full" at the end of their subject's entry, beside their reasons, and the page links there. |
+
+A page keeps what changes a user's decision: how to write it, what is left out, and what can mislead. Keys and defaults are only in the generated reference. Warnings had been listed twice, and a job's figures on five pages: all are now in `results.md`.
+That showed two warnings, `split_group` and `out_of_memory`, to be in neither list. It also showed two statements that were no longer true: that Ethernet has no weighted classes, and that `ugal` gets a larger window.
+
+The cost is that no test follows the moved rules into the journal, so whoever changes one must change it there.

@@ -1,5 +1,7 @@
 # The Ethernet switch's hot path
 
+[Advancing a device in one call](advance.md) has replaced sweeps.
+
 **The problem.** Frames travelled in envelopes, a quantum was as short as an endpoint's link, and each packet that waited cost a wake-up, or two if a control packet had passed it. Under spraying over three tiers,
 about five of a packet's 13.1 events were a switch's wake-ups.
 

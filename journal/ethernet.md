@@ -3,7 +3,7 @@
 **The problem.** A credit port books a packet's departure, its arrival and its credit at once, which a later pause or a more urgent packet can't undo. An
 Ethernet switch needs real queues, and its transports need per-flow state that the credit NIC lacks. Neither was to slow the main job, whose `Event` is 36 bytes.
 
-The model was written from notes on how uet-htsim and conweave-ns3 behave (*the description* below), and not from their code. It was then compared with 20 cases measured on them ([the comparison](../docs/ethernet.md#how-it-compares)).
+The model was written from notes on how uet-htsim and conweave-ns3 behave (*the description* below), and not from their code. It was then compared with 20 cases measured on them ([the comparison](../docs/comparison.md#ethernet)).
 
 ## Events
 
@@ -107,3 +107,63 @@ Those three runs of `ai-131k` were side by side, on five workers each. Two thing
 and prefetching in the sequential engine only while events are dense.
 
 The whole of `ai-131k` gives the same `result.json` with `--sequential`, in 733 s and 2.3 GiB, as on twelve workers.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Round trips
+
+Below, B is the bandwidth of a link and M a full packet, `mtu` + `header`. Default sizes follow from two round trips of a full packet and its acknowledgement in an idle network:
+
+| | the round trip of | what goes by it |
+| --- | --- | --- |
+| R | a connection's own path. In a graph, it is the slowest of four shortest paths. It is a detour while dead links or dark circuits leave no shortest path, or once an answer has shown that a packet took one. It is at least the network's longest once an answer has shown that a packet took a waypoint, and under `valiant` it then has that path's links between routers twice. A window starts afresh when R changes. Wherever the routing could choose a waypoint, a timeout allows for one from the start. | windows and timers |
+| S | six links like a port's own, each with a latency of 250 ns to 1 µs, whichever is nearest; or its own link, if that takes longer | queues and their thresholds |
+
+So a long link changes nothing for traffic that stays off it. `transport.base_rtt` sets both for the whole network. uet-htsim does that with the round trip of its longest path.
+
+### The switch
+
+It is output-queued, with no limit on the crossbar. A packet joins its output's queue `delay` after its last bit came in, or under `cut-through`
+after its first. (If its output is faster than its input, it is then held until the output can't outrun it.) Under `ecmp`, the output is picked by a hash of the
+packet's two ends, its *entropy* and the switch. A rule that looks at load sees the bytes that wait for an output or are leaving it.
+
+**Order.** *Control packets* (acknowledgements, requests, grants and trimmed packets) go first: without PFC, up to `control_weight` of them for each data packet that waits. By default that is as many headers as are the size of the last data packet, so they take half a link at most. Data follows by `traffic.class`, the highest first, each
+class in a queue of its own. Nothing interrupts the packet on the wire. A control packet that finds `control_queue` full is dropped.
+
+**Weights.** With `class_weights = [1, 3]`, classes 0 and 1 get a quarter and three quarters of an output's bytes while both wait. What a class leaves goes to the others, and it saves
+nothing up while it is idle or paused. Each class up to the highest in use needs a weight. A NIC still sends its highest class first.
+
+| keys | a data packet is taken in |
+| --- | --- |
+| `queue` (default: BS in whole packets, or five times that without `trimming`) | if it fits. The packet on the wire still counts. A slow link's queue shrinks with it, down to two packets. |
+| `shared_buffer` | if it fits, and its queue is shorter than `dynamic_threshold` × what is unused of the buffer |
+| `shared_buffer` and `pfc` | always, unless `headroom` is too small |
+
+**Trimming.** When a packet is not taken in, a coin decides whether it or the last one in its queue is dropped (under PFC, always the former). With `trimming`, that one is instead cut down to its header and sent on as a control packet.
+With a large `control_weight`, a flood can fill its link with headers, each of which brings a retry that is trimmed again. Even `nscc` collapses so once the headers of one packet from each connection fill a round trip.
+A sender gives up when its oldest missing packet has been trimmed more than `max_trims` times, so the run ends as `lossy`, with the warning `congestion_collapse`.
+
+**Marking.** With `ecn`, a packet that had to wait may be marked as it starts to leave, or with `on_arrival` as it joins its queue, by the length of that with itself in it: never up to `min`, with a chance that
+rises linearly to `probability` at `max`, and always above that. By default those are a fifth and four fifths of `queue` if that is given, and otherwise of BS.
+Under `roce` in a shared buffer they are 100 kB and 400 kB, and grow in proportion on links above 100 Gb/s.
+
+**PFC.** The *pool* is `shared_buffer`, less `headroom` and `reserved` for each port and each class in use. A waiting packet is charged to its input and class.
+An arrival pauses that class at the neighbour if the charge is above `reserved`/4 + `dynamic_threshold` × the unused pool, and a departure resumes it once the charge is `resume_offset` below that. A pause waits only for
+the data packet on the wire, takes the link's latency and a switch's `delay`, lasts until the resume, and is never lost. The default headroom is the most that can still arrive:
+B × 2 × (latency + `delay`) + 2M + `pause_frame`. Less gets a warning, and packets are dropped when it overflows.
+
+Ethernet has no virtual channels, so PFC can deadlock wherever paths form a cycle, as in a torus, in a dragonfly or on detours. `warpsim check` [says whether they do](../docs/network-model.md#the-verdict-on-deadlock). A run that does deadlock ends as `deadlocked`, and
+`deadlock_cycle` names the inputs and classes that wait for each other.
+
+### Results
+
+`network.packets.marked` and `trimmed` count what reaches its receiver so, and `network.pauses` how often a class that was running was paused. A message's completion time is
+`acknowledged_ps` − `created_ps` in the `messages` table. [The other tables](../docs/results.md#the-tables) have marks, trims, pauses and queues by link and over time.
+
+These are impossible states: a packet that overflows sufficient headroom; a pause of what is paused, or a resume of what is not; a packet at the wrong endpoint; an answer to a
+packet that has not been sent, or for more bytes than have; if messages are recorded, one that its sender takes for acknowledged and that has not arrived; and a congestion control that holds back a flow with nothing in flight.
+
+Not modelled: preambles and gaps between frames, separate congestion notification packets, the loss and expiry of pauses, PFC watchdogs, weighted classes, and the setting up of connections.
+A frame has 65,535 bytes at most, and counts its hops up to 65,535.

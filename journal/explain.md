@@ -59,3 +59,27 @@ What is left is spread evenly over cache misses, and about half of it is the rep
 names a late stretch with `--since`. A wrong guess at the stretch would hide the cause, so it is not chosen for them. The replay that leads to an impossible state is still on one core.
 
 **Perfetto.** The trace of the guide's example was opened in Perfetto's own interface (version 52) in Chromium. It had all 122 slices, and reported no errors of import.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### How the blame is found
+
+**A wait** is blamed on the link that the packet waited for, if that link was busy for nine tenths of the time. If the link
+stood idle because it had no credit or was paused, the blame passes to whatever held up the packets in the buffer at its far
+end, and so on to the root. In a FIFO, it passes to whatever held up the packets ahead.
+With flits, a packet's waits are those of its last flit. If its head finds a channel taken, the blame passes to whatever held up the packet that had it.
+
+**A rank's part in a reduction in the network** is one message to itself. A sum waits for its last child, so each packet is followed up the tree by way of that child,
+and then down. Its first hop may therefore be another rank's. No link is blamed for a rank that joins late.
+
+**A loss** is blamed on the link that lost the packet, or whose queue dropped or trimmed it. The sender's wait to retransmit is blamed on no other link.
+
+**A message's delay** is its latency, less what it would take on the same path in an idle network, with its host's costs and its window, and without `links.slow`. A message whose packets waited only for each other has none. The delay is shared among
+the root causes that its packets met, in proportion to their waits. A loss counts as a wait until the message arrives, and a message that never
+arrives is delayed until the run's end. So the time for which congestion control holds a sender back is charged to the queue that
+provoked it, though never more than packets were seen to wait there. Causes are ranked by the delay of all messages, inside the measuring window or not.
+
+`explain` does not follow lost acknowledgements, messages inside a server, or a job's dependencies. It blames nobody for
+packets that are stuck in a deadlock, since the run's `deadlock_cycle` already names those buffers.

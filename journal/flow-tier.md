@@ -86,3 +86,45 @@ Two larger cases: `step-256` is within 0.01%, and two layers of DeepSeek on 288 
   We first made it the rule for all, which made a binomial scatter 68% too long: a tree counts on its furthest child being served first. Other lone messages keep the NIC's order.
 - **Checked independently, with keys that the studies never vary,** three more cases were far out with no warning. A ring with a window of 64 KiB was 69% short, since its step took the mean hop's time, and the longest hop's connection is serial. Going by that hop left 21%. Counting the window in whole packets, and the last window of each block too, leaves 4%. At 100 Gbit/s with three packets in the window, 12% is left.
   Even spraying over a link at a twentieth of its rate was 13 times too long, since a trimmed packet is sent again on another path. That is refused. `rccc` with a `grant_rate` of 0.3 was three times too short, so a control's own keys now get a warning.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### What an estimate is
+
+The topology, the routing and its hashes, the faults, the servers, the library and the jobs are those that packets have. But
+nothing is cut into packets, and nothing has a queue. *Flows* share links, NICs and scale-up ports max-min fairly, and a higher
+`class` goes first.
+
+| traffic | its flows |
+| --- | --- |
+| an allreduce, allgather, reduce-scatter, all-to-all or barrier | One for each phase, such as a lap of its rings. It begins when the last rank has come, and ends for all at once. It is never quicker than its latencies and the library's costs allow. |
+| training | The ranks of one stage of one replica keep step, at the pace of the slowest. Their groups' collectives are one flow, and so are their sends to the next stage. A job in a chain of `after` goes rank by rank, which takes 5 to 50 times as long. |
+| lists of messages, streams, RPCs, rooted collectives, and all-to-alls whose sizes are drawn | One for each message. Those of a connection keep their order, and so do all of a NIC that has no connections, except in a timed list. |
+
+A flow that is hashed takes the very path that its packets would, so the same flows collide. One that is sprayed or routed
+adaptively takes all shortest paths. When a link fails, flows go on with what is left. If its routers are slow to notice, the flows
+that crossed it meanwhile wait for one timeout.
+
+A scenario always has the same estimate.
+
+### What it refuses
+
+These scenarios exit with status 2, and the message names the key.
+
+| what the scenario has | keys |
+| --- | --- |
+| packets that links corrupt | `links.loss`, and any `bit_error_rate` |
+| slow links under even spraying, in a fabric that drops or trims | `links.slow` |
+| a link that fails silently, with no `[hello]` to notice | `faults` |
+| a buffer or a queue that is smaller than its link's round trip | `router.buffer`, `router.queue` |
+| waypoints, as with `valiant`, `ugal` and `progressive`, or a rule of your own | `routing.kind` |
+| go-back-N where packets overtake each other, as under `roce` with spraying or adaptive routing | `transport.recovery` |
+| classes that share by weight | `router.class_weights` |
+| switches that reduce, circuits, probes or design bugs | `router.reduction`, `circuits`, `output.probes`, `faults` |
+| an expectation of a figure that only packets have, such as a latency's tail | `expect` |
+
+So do `--hosts`, `--from`, `--until`, `--check-handlers`, `--keep-checkpoints`, `--store` and `--etcd`. Flags that only tune a run, such as `--workers`, do nothing.
+
+Other keys for buffers, marking, trimming, PFC, retries and congestion control can't change an estimate, and [a sweep](../docs/screening.md) refuses to vary them.

@@ -39,7 +39,7 @@ These are of milliseconds 8 to 14. The formula is still from memory: a search fo
 
 ## The peers
 
-[The guide](../docs/ethernet.md#hpcc-dctcp-selective-roce-and-swift) has the results. Both ns-3 peers build with Python 2.7 and GCC 7, given `-std=gnu++11 -fpermissive` and no optional libraries.
+[The guide](../docs/comparison.md#hpcc-dctcp-selective-roce-and-swift) has the results. Both ns-3 peers build with Python 2.7 and GCC 7, given `-std=gnu++11 -fpermissive` and no optional libraries.
 HPCC's peer is at 9f4be2a. Its code was read before ours was written, for what the algorithm leaves open: the window counts payload, and a packet may go while less than that is in flight.
 
 - HPCC, DCTCP and IRN without loss agreed at the first run. ns-3 rounds a packet's 83.84 ns down to 83, which fits the 1% by which its lone flows are quicker.

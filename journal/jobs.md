@@ -74,3 +74,122 @@ takes no events, which a test checks.
 On 32 idle cores the two took 12.3 and 5.4 s, which is 11 and 38 million packets a second.
 
 **Optimism gains nothing here.** In turn on 32 idle cores, the default took 6.8, 6.3 and 7.2 s, and `--optimism none` 7.0, 7.7 and 6.4, with one digest. The default runs 0.3% of the events on speculation, and saves 3% of the rounds.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Host costs
+
+On real machines much of a collective's time is spent in the hosts' software and memory. By default that costs nothing, and a `[host]` table adds
+these costs. [`examples/machines`](../examples/machines) has values that were fitted to three supercomputers.
+
+| `[host]` key | applies to | what it does |
+| --- | --- | --- |
+| `message_overhead` | all traffic | The sender works for this long on each message before it can leave, on one message at a time. |
+| `eager_rate` | all traffic | It also copies each message that needs no rendezvous, at this rate. |
+| `rendezvous` | all traffic | A message of the size `from` or larger waits a further `delay` for its handshake. Handshakes overlap, but messages keep their order. |
+| `bandwidth` | all traffic | An endpoint's links into the fabric run no faster than this together. Their `load` and utilisation are shares of that rate. |
+| `reduce_rate` | collectives | After a step that reduces, a rank works through what it has received at this rate. |
+| `copy_rate`, `allocation` | collectives | Before its first step a rank copies data, and pays for touching a temporary buffer if that is of the size `from` or larger. Any message within an endpoint goes at `copy_rate` too. |
+| `flops` | training, inference, Chakra | Operations a second, or `inf` if computing is to take no time. A job that counts operations is refused without it. |
+| `attention_flops`, `memory_bandwidth`, `memory`, `library.overlap_cost` | training | See Training. Inference takes `memory_bandwidth` too. |
+
+A message's latency includes the first three. Rates are bandwidths: 12 GB/s is `"96Gbps"`. What is copied follows the usual MPI libraries:
+
+| | temporary buffer | copied |
+| --- | --- | --- |
+| a `ring`, `multi-ring` or `hierarchical` allreduce | a block | the vector |
+| `rabenseifner`, `halving-doubling` | the vector, of which half is touched | the vector |
+| any other reduction | the vector | the vector |
+| `bruck` | the vector | twice the vector, and in an all-to-all also what each step receives |
+| any other all-gather, all-to-all, gather or scatter | | a block |
+| a broadcast | | |
+
+### Collectives
+
+```toml
+[[traffic]]
+kind = "collective"
+operation = "allgather"
+algorithm = "bruck"
+size = "64MiB"
+group_size = 64
+```
+
+`size` is the whole vector, n: all that is reduced, gathered or scattered, or that one rank sends in an all-to-all. Among p ranks a *block* is n/p, rounded up.
+
+In each step a rank sends its messages at once, and waits for those that are sent to it in that step. It does not wait for its own to arrive. Each iteration ends with `compute`.
+`kind = "allreduce"` is short for a collective with that operation, and `kind = "alltoall"` for a `direct` all-to-all whose `size` is one block.
+
+**By default a library chooses the algorithm,** as NCCL or MPI would, and the same on any switched fabric. To choose yourself, give `algorithm` a name.
+A job that has several operations also takes a table, as in `algorithm = { allreduce = "ring", alltoall = "hierarchical" }`.
+
+Those with a star need p to be a power of two. The last column is the time on an idle switch, where a
+message takes α to arrive and β for each byte, and L = ⌈log₂ p⌉.
+
+| operation | algorithm | steps of rank r | time |
+| --- | --- | --- | --- |
+| `allreduce` | `ring` | 2(p − 1) of a block to r + 1. The first half reduce. | 2(p − 1)(α + βn/p) |
+| | `recursive-doubling`* | For d = 1, 2, 4…: swap n with r xor d. | L(α + βn) |
+| | `halving-doubling`* | `recursive-halving`, and then an all-gather by `recursive-doubling`. | 2Lα + 2βn(p − 1)/p |
+| | `rabenseifner`* | For d = 1, 2, 4…: swap n/2d with r xor d. Then the same backwards. | the same |
+| | `direct` | A `direct` reduce-scatter, and then a `direct` all-gather. | 2α + 2βn(p − 1)/p |
+| | `bruck` | The same, by `bruck`. | 2Lα + 2βn(p − 1)/p |
+| | `double-tree` | Each half goes up and down a binary tree of its own, in C = √(Hn / 16 KiB) chunks, where H = ⌊log₂ p⌋. No rank has children in both trees, which take no notice of servers. A step's chunks go to its peers in turn, in slices of whole packets. Each has at least 8 KiB and counts as a message, but the host pays for whole chunks. Under `uet` and `roce`, no rank runs ahead of the busiest one's NIC. | about (C + 2H − 1)(α + 2βn/C). |
+| | `binomial`, `tree` | A `reduce`, and then a `broadcast`. | their sum |
+| `allgather`, `reduce-scatter` | `ring`, `pairwise` | For k = 1 to p − 1: a block to r + 1, or to r + k. | (p − 1)(α + βn/p) |
+| | `direct` | A block to each of r + 1, r + 2…, in one step. Among servers it takes them a server at a time, from its own place in each, and its own server last. | α + βn(p − 1)/p |
+| `allgather` | `recursive-doubling`* | For d = 1, 2, 4…: swap d blocks with r xor d. | Lα + βn(p − 1)/p |
+| | `bruck` | For d = 1, 2, 4…: min(d, p − d) blocks to r − d. | the same |
+| `reduce-scatter` | `recursive-halving`* | For d = p/2, p/4…: swap d blocks with r xor d. | the same |
+| | `bruck` | Its all-gather backwards. | the same |
+| `alltoall` | `direct`, `pairwise` | As above. | as above |
+| | `bruck` | For d = 1, 2, 4…: to r + d, the blocks whose numbers have the bit d. | L(α + βn/2) at most |
+| `broadcast` | `binomial` | For d = 1, 2, 4…: ranks below d send n to r + d. | L(α + βn) at most |
+| | `tree` | n to 2r + 1 and 2r + 2, in one piece. | ⌊log₂ p⌋(α + 2βn) at most |
+| `reduce` | `binomial`, `tree` | A broadcast backwards. | the same |
+| `gather`, `scatter` | `direct` | A block between rank 0 and each other. | α + βn(p − 1)/p |
+| | `binomial` | Along a broadcast's tree, the blocks of all ranks beyond each link. | Lα + βn(p − 1)/p |
+| `scan` | `bruck` | For d = 1, 2, 4…: n to r + d, if there is one. | L(α + βn) at most |
+| `barrier` | `bruck`, `binomial`, `tree` | An all-gather, or else an allreduce, of single bytes. It needs no `size`. | Lα for `bruck` |
+
+#### Among servers
+
+**`multi-ring`** runs a ring through each NIC, as GPU libraries do. It is for a group that spans servers with `scale_up` switches, and has several ranks in each of them:
+
+| operation | each of k rings, with n/k | time that the NICs need |
+| --- | --- | --- |
+| `allreduce` | as `ring` | 2βn(p − 1)/pk |
+| `allgather`, `reduce-scatter` | as `ring` | βn(p − 1)/pk |
+| `broadcast`, `reduce` | Chunks follow each other from rank 0, or to it, at the rate of a NIC. There are 8p, or fewer of at least 8 KiB. | βn/k |
+
+k is the fewest endpoints that the group has in any of its servers, but no more than leaves each ring's blocks 4 KiB. A group in one server, or with a lone endpoint in some server, has one ring in the order of its ranks.
+So `multi-ring` pipelines a broadcast without servers too.
+
+Each ring visits all ranks, a server at a time, and goes at its own pace. It leaves each server by another NIC than the other rings, and enters the next on the same rail. It changes rails only if the servers have fewer than k rails in common, or once if k is 2 and
+the servers are odd in number. With fast enough switches, large vectors come within a few percent of the time in the table: 1 GiB among 128 GPUs with NICs of 400 Gb/s has a bus bandwidth of 392 GB/s, and a `ring` has 48.
+
+The first six operations also have **`hierarchical`**. Let s be the greatest number such that each run of s of a group's ranks is in one server. A *rail* is the ranks
+that have the same place in their runs.
+
+| operation | phases |
+| --- | --- |
+| `reduce-scatter` | A ring with n in each server, and then one with n/s on each rail. |
+| `allgather` | The same backwards. An `allreduce` is the one and then the other. |
+| `alltoall` | `direct` with n in each server, and then with n on each rail. |
+| `broadcast` | `binomial` on the first rail, and then in each server. A `reduce` is that backwards. |
+
+An allreduce also has three algorithms that give each rail a share of the vector, as `hierarchical` does, but in up to 64 chunks whose stages overlap.
+
+| algorithm | in each server | on each rail |
+| --- | --- | --- |
+| `rail-tree` | Each rank sends every other its share, and later its own sum. A port carries 2n(s − 1)/s. | two binary trees |
+| `nvls-tree` | The scale-up switch reduces, so a port carries n(s + 1)/s. That is simulated as a message to each other rank. It needs `scale_up.reduction`. | the same |
+| `nvls` | The same for a group in one server, in one step. | |
+
+#### Among chips
+
+**`axes`** is for an allreduce, all-gather or reduce-scatter on a torus, mesh or HyperX with one endpoint at each router. The group must fill a box of up to four dimensions, in the order of the endpoints' numbers.
+The vector is split among the box's axes, and among both ways round them if one wraps. Each part goes along one axis after another, beginning with its own: by a ring, or by `direct` in a HyperX.
+So all of a chip's links are busy at once. Give its `endpoint` link the bandwidth of all of them.

@@ -1,5 +1,7 @@
 # Recovery with etcd as the one authority
 
+[A run's id](run-ids.md) has replaced this design: a run no longer has an etcd of its own.
+
 Who may commit, and how etcd comes back after a power cut, [have changed since](most-hosts.md).
 
 **The problem.** The first protocol ([its entry](recovery.md)) elected its own leader and had three kinds of quorum. etcd could be taken out without any of its

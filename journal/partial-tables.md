@@ -24,3 +24,31 @@ because of its own partial tables.
 
 At first it got no rows, since they can be gigabytes. Now each host sends the pieces that it holds, one at a time, and the launcher keeps the first copy of each in a file with no name.
 Every piece so travels up to three times. Sending it once would need the launcher to ask for what a dead host had owed, after the others may have left. The launcher stops the hosts as soon as it has one copy of all.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Partial results
+
+```sh
+warpsim run design.toml --out day1 --until 100us   # day1/partial.json and day1/tables
+warpsim report day1                                # any unfinished run, also one that is going on
+```
+
+`partial.json` has the form of `result.json`, for the events before its `until_ps`. A result or a diagnostic takes its place. In `network`:
+
+- `outcome` is `partial`, and the measuring window ends at `until_ps` at the latest. `accepted_load` lacks the packets that are still arriving then.
+- `messages` has `pending` too: those that are neither delivered nor known to have failed. Latencies leave them out, and so lack the slowest.
+- Nothing is `stuck` or `deadlocked`, a trace has no account, and there is no `gave_up`, `not_steady`, `saturated`, `bug_never_struck` or `fault_after_end`.
+
+The file is made from the checkpoint at that time. Under `warpsim run`, the hosts read the checkpoint's files, and the launcher writes it. If you started
+the hosts yourself, it is written by those that hold the checkpoint's first file, provided that they can find the other files in their own
+folder. Otherwise they say that they can't. With `--store`, the first host and the leader write it. The other hosts remove one of an earlier time, with its tables. One of a later time is never replaced, and the command then exits with status 1. If a file can't be read or written, the exit status is 1, and the same command tries again.
+
+The tables so far are written just before it, provided that the writer can read the whole checkpoint, in its own folder or in the `--store`. A launcher is sent the rows by its hosts.
+Tables belong to the `result.json` or `partial.json` beside them. If there is neither, don't use them.
+A run that a signal stops before its `--until` writes neither tables nor `partial.json`.
+
+The report reads the last commit from the checkpoints in the folder, and disturbs nothing. Where there are none, as when another build made them or the hosts
+have disks of their own, it shows the figures of `partial.json` without charts.

@@ -26,3 +26,29 @@ took 10,605 million instructions where it had taken 10,597.
 
 **What went wrong.** With five classes or more, the network jammed at the last hop. A port counts four channels itself, and the others in a table, which was charged even on links to endpoints. Those never return a credit.
 The tests had three classes at most. One now has eight, and some of the random scenarios have five or more.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Priority classes
+
+```toml
+[[traffic]]
+kind = "rpc"
+class = 1    # goes ahead of the entries that have no class
+```
+
+Each value of `traffic.class` that the scenario uses gets its own copy of every virtual channel, on endpoints' links too, with its own `buffer` and
+credits. So a class never waits for room that another holds, and each is as free of deadlock as it would be alone. `virtual_channels` counts the
+channels of one class, and the inventory counts the buffers of all. A `shared_buffer` is shared by the channels of all classes.
+
+Priority is strict, and nothing interrupts a packet. A high class therefore waits for at most one packet of a lower class at each link, and one more at each
+input of a crossbar. It can starve the lower classes, whose timeouts run on meanwhile.
+
+- **An output's link** takes, whenever it is free, the packet of the highest class that has its credit. Within a class the order is as above.
+- **A crossbar's output** considers only the highest class that has a head with credit. While that head waits, no lower class may start on its input.
+- **An endpoint** has its own queue and its own `window`s for each class, and sends from the highest that has a packet and credit for it. An acknowledgement has the class of the packet that it answers.
+
+Routing sees the load of all classes together. A host's costs take messages in order, whatever their class, and a server's scale-up switch goes by class. If all entries
+have the same class, the run is exactly that without any. With several, a packet that waits for a busy link costs one more event.

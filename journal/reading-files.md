@@ -1,5 +1,7 @@
 # Reading files as people save them
 
+[Readers that do not guess](declared-tables.md) have replaced its search for units in prose, and its rules of spacing.
+
 ## The problem
 
 Each reader of tables split its own lines at commas. Files from spreadsheets, numpy and networkx were refused, and three kinds were misread in silence:

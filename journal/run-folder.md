@@ -68,3 +68,81 @@ The tests meet the real limit with groups of one row.
 | The expected failure `without_locks_a_paused_run_keeps_one_on_another_machine_out` | Nothing can keep it out. `fence.rs` holds the first run to changing nothing. |
 | The expected failures of a table that is removed as its writer is killed, and of a secret that is a word's hash | Both are impossible to meet, and the guides state them. |
 | Nine tests of adding to an earlier release's sweep | `a_sweep_of_an_earlier_release_neither_gains_nor_loses_a_row` and the two after it |
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Whose a folder is
+
+A folder belongs to one scenario, with its input files, and to one build of the program. The `warpsim` program's build is a hash of its sources, so the copies
+that cargo and pip make of one commit are the same build. A program [of your own](../docs/tutorial-extending.md) is known by its machine code. Stripping changes neither.
+
+After you edit a model and rebuild, give another `--out`. `run`, `verify` and `explain` refuse another build's folder with status 2, and leave it untouched; `run` still shows what another release has finished.
+A what-if of it starts from zero, and a sweep computes its runs afresh, beside the old ones. `report` reads any build's results, and says if its runs are of different ones.
+
+A folder with files of your own can be used, unless one has a name that the command would write: then it is refused too. So is a run or a sweep
+that would write over a file which you have since put there or edited. Move that file, and it goes on. Nor does it take such a file for its verdict.
+It knows its own by `warpsim-receipts`. `report` and `explain` refuse a result that is another run's or was edited. A copy without receipts can still be verified, and with a warning reported on and explained, but `run` refuses it. If you remove
+a folder whose hosts have outlived their launcher, they stop. Any other run takes the removal for a lost disk, and goes on: stop it first if you want to start afresh.
+It locks the folder again at its next commit. If another run has begun there before that, it stops, and publishes nothing there.
+What it commits or publishes there is kept. In such a folder, a later command whose `--until` is before that is refused with status 2.
+So is a launch whose own folder has no commit, if its hosts' folders on other machines have a commit or a verdict past its `--until`.
+
+A relative `--out` follows the working folder, so you may rename that, or a folder above it, while the run goes on. If the name has `..` in it and comes to lead elsewhere, or the working folder is removed, the run stops.
+`--store`, and hosts that `--launch` or Slurm has started, keep to the full path that they began with.
+
+A second run in a busy folder is refused. A copy of it is not busy, even one made with `cp -al`.
+Locks are trusted on ext4, XFS, Btrfs, ZFS and other local file systems, on GPFS and Ceph, and on NFS and Lustre unless they are mounted to lock locally.
+On any other, such as BeeGFS, SMB or FUSE, a run also rewrites a note beside its lock every second, and a run on another machine gets in after 6 s of silence.
+If the first was only paused, it stops with status 1 when it wakes, and commits and publishes nothing more.
+
+Outputs are written in a hidden draft and then renamed, with `result.json`, `diagnostic.json` or `partial.json` last. A file that is removed at that moment is put back.
+If the run is killed just then, the next `run`, `host` or `sweep` does that, provided that the file system has hard links.
+
+On a machine with other users:
+
+- The folder must be yours (or root's), and so must the run's files in it. You may reach it through a link of your own, and not through another user's.
+- No link among a run's files is followed. To keep checkpoints on another disk, link the whole folder, or use `--store`.
+- If others may write in the folder, it is given the sticky bit, so that they can't swap its files. What your `umask` lets others write, they can
+  change.
+- Whoever can change a folder above yours can move yours. There a run or a sweep holds its folder open, so it writes nowhere else, and stops if that is moved.
+- A run's own part of a `--store` must be yours too, and is held likewise. It resumes from no other user's checkpoints there.
+- Locks are on hidden files. A user who can only read them, after `chmod -R a+r` say, can neither take nor block one.
+- You may `report` on a colleague's folder, and with their build `verify` it, `explain` it or start what-ifs from it. Their links lead only to their own files.
+  A [large trace](../docs/importing.md#large-traces) that their job names is refused if it is somebody else's private file, and is parsed only if it has the job's hash.
+
+#### Replacing a run
+
+`run --overwrite` replaces the run of another scenario or build, with its checkpoints and report. The scenario's own run is resumed as usual.
+
+The old run waits in `DIR/warpsim-replaced` until the new one has its first commit or its verdict, so the disk needs room for both until then. If it has not, first remove the old run's `hosts` and `tables`.
+A command that fails before that puts it back. Both runs stay if the command is killed, or stopped with a checkpoint that it could not commit. They also stay if it has checkpoints, and any machine may have worked on the new run before.
+Give it again to go on. For the old run, give its command with `--overwrite`. If another build made that, or the new run's hosts may still be at work, move its folder out of `warpsim-replaced` instead.
+
+It removes nothing of yours, and nothing from `--store`. It is refused, and removes nothing at all, if:
+
+- that run may be going on;
+- the folder is a sweep's, or that of one of its runs;
+- you have edited an output, such as `report.html`, or added a file to `tables/`;
+- the new run can't write in its `--store` or read its `--etcd`;
+- most launched hosts can't start this build, or any that answers within 40 s would refuse: each first tries its own disk, the store, the etcd and the scenario's large files.
+
+Launched hosts count as going on until a launcher has heard each of them end. To stop them, give that run's command again and press Ctrl-C.
+If a machine is gone for good, remove the file that the refusal names.
+
+The hosts that it launches do likewise on their own disks. One that can't be started until later replaces only the run that the launcher replaced, since any other may have begun after
+your command. If it refuses its folder, give the command again.
+
+#### After an upgrade
+
+Results outlive an upgrade, from 0.1.0 on, even if this release would refuse their scenario. They open, and are never written, unless you give `run --overwrite`.
+Checkpoints do not outlive their build. For this release's figures, or to add runs to a sweep, give another `--out`.
+
+| another release has finished | the same command | another command in that folder |
+| --- | --- | --- |
+| a run | shows its result as `already_finished`, and warns that its model may differ. `--sequential` is refused, since a reference must compute its result | is refused |
+| a search of `saturate` | shows its answer, with that warning | is refused |
+| a sweep | shows its table, with that warning. The status is 1 if a run failed or was stopped. If one never began, use `report` | is refused |
+
+A `report.html` from before 0.2.1 can't show whether it was edited. It is renamed to `earlier-report-HASH.html` when it would be replaced or removed.

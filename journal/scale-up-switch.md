@@ -65,3 +65,42 @@ The notifications of GOAL and of connection matrices start operations, so their 
 
 In the first 30 ms of `step-16k`, all 57,344 messages are sent whole, 75 µs ahead, and arrive at 476 distinct times. In the first 9 ms of `step-131k` it is 114,688 at 98. So nothing is left to take out there.
 Where the default algorithm is `direct`, as for the small vectors of a scaled-down step, ports are shared, and a message takes 2.6 events with a delay of 0.7 µs.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Servers, rails and planes
+
+```toml
+[servers]
+endpoints = 8    # each server has 8 GPUs, numbered consecutively
+rails = true
+scale_up = { bandwidth = "3600Gbps", latency = "500ns" }
+```
+
+A `machine` sets `endpoints`, `scale_up` and the GPU's costs at once.
+
+With **`rails`**, each GPU of a server goes to a different leaf. If servers have 8 GPUs and leaves have 32 ports for them, then 8 leaves serve
+32 servers together: the first leaf has every server's first GPU, the second has every server's second, and so on. Endpoints keep their numbers, and only the cabling changes.
+With a number, as in `rails = 4`, a server's i-th GPU is on rail i mod 4. [Racks](../docs/racks.md) has that, rail-only fabrics, and jobs that take 64 GPUs of each 72.
+
+A **`scale_up`** switch carries every message between two endpoints of one server. It has no packets, headers, acknowledgements or losses, and room for all that waits.
+Each endpoint has a port of `bandwidth` in each direction, and an idle switch takes `latency` + size / `bandwidth`. Messages share the ports:
+
+- A *flow* is the messages that one endpoint has for another in one `class`. They go one after another, in order.
+- At each port, the highest class that has a flow gets all the bandwidth, and the flows of that class get equal shares.
+- Each port shares by itself. The receiving one starts on a message `latency` after the sending one has. The message has arrived when the receiving port has finished it,
+  and no sooner than `latency` after the sending one has. So a flow that its sender holds back still takes a full share at its receiver, for a shorter time.
+
+These messages count in `messages` and `bytes_delivered`, and in `network.scale_up`, but not in `packets`, `accepted_load` or the time series, which describe the fabric.
+
+**Servers forward,** as NCCL's PXN does. A message for another server first crosses its own server's switch to the endpoint that has its destination's place, whose NIC sends it on once all of it has come.
+So it keeps to a rail, and a [rail-only fabric](../docs/racks.md) needs no spine. That endpoint pays no host costs for it. With `scale_up.forwarding = false`, servers forward only what the fabric has no path for.
+There is a warning if some server has no endpoint on some rail, since packets from there to that rail are dropped.
+
+With **`topology.planes`** there are several copies of the fabric, and an endpoint has a port into each. Router r of plane k is router r + k × the routers in a plane.
+A packet stays in its plane, and so does its acknowledgement. On [Ethernet](../docs/ethernet.md), `ecmp` load balancing pins each connection to one plane, so by default a pair of endpoints has a connection for each. The others spread one over all.
+With credit routers, an endpoint's ports take its packets
+in turn, as they have credit, and no two packets start in the same picosecond. A retry may then take another plane, but an endpoint never learns that one is dead.
+`load` and `accepted_load` are shares of all planes together, and `transport.window` is for all of them. `links.slow` names one plane's router.

@@ -62,3 +62,163 @@ Dense rows are within about two points of that model, except Llama 3 405B, which
 ## The benchmarks
 
 `scenarios/steps` had no mask. With `attention_flops` at half of `flops`, each of their computations has the same picoseconds as before. That needed the parts of a pass to be rounded before they are added.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Where the time goes
+
+The result has the figures of any job, and these:
+
+| key | meaning |
+| --- | --- |
+| `computing_ps` | What the average rank computes, at its full rate. It includes recomputation and the optimiser. |
+| `bubble_ps` | The idle time that a network which takes no time would leave: filling the pipeline, and waiting for fuller stages, stragglers and busy experts. |
+| `exposed_communication_ps` | The rest of `iteration_time_ps`, and so the most that a better network could gain. |
+| `exposed_by_kind_ps` | That, divided among `tensor`, `context`, `expert`, `data` and `pipeline` |
+| `memory_bytes` | What the fullest rank holds |
+| `tokens_per_second`, `flops_per_rank` | Divide the last by a GPU's peak to get its utilisation (MFU). It counts attention as causal, and nothing that is computed again. |
+
+The division by kind is an estimate. It goes by the ranks that set the pace, which are each stage's straggler or its busiest experts, and by what they lose beyond what they would on an ideal network.
+The first three kinds get the waits for their collectives and the cost of overlap, with the time for which that holds up other stages.
+`data` gets the first stage's waits for weights and gradients and what their overlap costs, and `pipeline` gets what is left. To be sure what a faster link gains, run with it.
+
+### Looking at a step
+
+```console
+$ warpsim trace interleaved --out step.json --ranks 0,8,16,24
+step.json
+```
+
+Open the file at [ui.perfetto.dev](https://ui.perfetto.dev). Each rank has a track for its computing, one for each kind of collective, and one for its waits for other stages.
+Computing is `forward`, `backward`, `input-gradient`, `weight-gradient`, `optimiser`, or `slowed` for the time that overlap adds. A run records up to 32 ranks of each job, evenly spaced,
+and without `--ranks` the file has them all. It works for any job.
+
+### A model of your own
+
+```toml
+[[traffic]]
+kind = "training"
+layers = 32
+hidden = 4096       # h
+vocabulary = 50000  # V
+sequence = 2048     # s
+batch = 512
+micro_batch = 1     # b
+parallel = { tensor = 8, context = 1, expert = 1, data = 16, pipeline = 4 }   # t, c, e, d, p
+stragglers = { count = 2, slowdown = 1.3 }
+```
+
+The d × e replicas share the batch, so each has m = `batch`/(b d e) micro-batches. A rank has n = bs/c tokens of each. `stragglers` are drawn at random, and compute `slowdown` times as long.
+
+| a layer's | is | by default |
+| --- | --- | --- |
+| width of attention, w | `attention_width` | h |
+| keys and values for a token, K | `kv_width`, or 2w × `kv_heads`/`heads` | 2h |
+| weights of attention, A | `attention_weights`, or h(2w + K) | 4h² |
+| weights of a feed-forward block, F | 2h × `feed_forward`, or 3h × that if `gated` | 8h² |
+
+With `experts` = E > 1, each token goes to k of them (`experts_per_token`, default 2), and each rank has E/e. In a dense model k = 1. Every token also goes through S `shared_experts` at its own rank.
+
+**Placing.** The job has t × c × e × d × p ranks, which are the first of its `endpoints`. The kinds vary among the ranks in that order, the first fastest, unless `parallel.order` gives another.
+A tensor or expert group that fits in a server with a scale-up switch stays in one: expert groups of 64 leave eight GPUs of each 72 idle. A larger expert group
+lies in equal parts if those fill over half of a server, so one of 128 takes 64 of each 72. That does not happen if too few endpoints would be left,
+or if `endpoints` lists or counts them. The run then warns of a `split_group`, as it does for a tensor group that is larger than a server, and for unequal parts.
+
+### What a rank does
+
+For one micro-batch, each layer does these in turn going forward. Sizes are in elements of `element` (default 2 B). What involves a group of one is left out. Heads and tokens are shared evenly, even if they don't divide.
+
+| | work | size |
+| --- | --- | --- |
+| 1 | an all-gather in the context group | bsK/t |
+| 2 | attention, with its products | 2n(A + sw)/t operations |
+| 3 | an allreduce in the tensor group | nh |
+| 4 | tokens go to their experts | nh/t for each copy |
+| 5 | the feed-forward blocks | 2n(k + S)F/t operations |
+| 6 | tokens come back | as 4 |
+| 7 | an allreduce | as 3 |
+
+Going backward the order is 4, 5, 6, 7, 1, 2, a reduce-scatter as large as 1, and 3. With `parallel.sequence = true`, each allreduce is an all-gather before its block and a reduce-scatter after it.
+The last stage also has the output layer, of 2nhV/t operations. A pass first waits for nh/t from the same rank of the neighbouring stage, and ends by sending that much on, without waiting for it to arrive.
+
+`recompute = "full"` repeats a layer's forward pass before its backward pass, with its collectives. `"attention"` repeats only attention, without its products.
+
+`algorithm` is used for each collective that has it and whose group suits it, and the rest use their defaults. If none can use it, it is reported as ignored.
+
+#### Computing
+
+A pass takes the sum of three times. A machine gives all three rates. With `host.flops` alone, attention has that rate too, memory takes no time, and the summary says so.
+
+| | its rate | going forward | going backward |
+| --- | --- | --- | --- |
+| matrix products | `host.flops`, or twice that in the layers with `precision = "fp8"` | as above | twice that |
+| attention | `host.attention_flops` | 2nsw/t operations, since it skips the masked half | 2.5 times that |
+| … with `attention = "unfused"` | `host.flops`, and memory | twice those operations, and 17 B for each score | twice that |
+| memory traffic | `host.memory_bandwidth` | 4.3 B for each weight; 42 B for each element of the input and of half the feed-forward activation; 52 B for each element that is routed to an expert | twice that |
+
+Reading the weights is what makes small micro-batches slow. The output layer moves 42 B for each of its nV/t results, both ways together. At the end of an iteration, the optimiser moves 41 B for each weight that it updates.
+
+#### Experts
+
+A token crosses the fabric once for each other server that has any of its experts, on its own rail, and spreads inside that server. So the group does an all-to-all along each rail and one in each server, at the same time.
+Messages have the sizes that tokens give on average if each draws its experts within `servers_per_token` servers. Without scale-up switches, a token goes once to each rank that has any of its experts.
+Under FP8 it goes out with 1 B for each element and comes back with 2, unless `element` is given.
+
+Naming `direct`, `pairwise` or `bruck` as the algorithm gives a library's plain all-to-all instead, with a copy of a token for each of its experts.
+
+`expert_skew` = z gives the i-th most popular expert tokens in proportion to 1/iᶻ, but no expert a token twice. Experts are dealt to ranks at random, alike in all layers and replicas.
+A rank receives, computes and returns its experts' share, in all-to-alls that are always `direct`.
+
+#### Schedules
+
+A backward pass B has two parts: the input's gradient, which the stage before waits for, and the weights' gradient W, which takes as long as the products of a forward pass F.
+
+| `schedule` | order | bubble, with equal stages | needs |
+| --- | --- | --- | --- |
+| `1f1b` | Stage i takes p − 1 − i micro-batches forward, then goes forward and backward in turn. | (p − 1)(F + B) | |
+| … with `interleave` = v | The layers are cut into pv virtual stages, which are dealt to the stages in turn. | that over v, if m ≥ p | |
+| `zero-bubble` | As `1f1b`, but stage i puts off each W by i micro-batches (ZB1P). | (p − 1)(F + B − 2W) | |
+| `dualpipe` | Half of the micro-batches enter at each end. A rank holds two stages, and sums their gradients with its mirror image's. | (p/2 − 1)(F + 2B − 3W) | even p and m, and m ≥ 2p |
+
+Any number of layers will do. The first and last stages get the fewest. An iteration has 4,194,304 forward passes at most, counted as m × p × v.
+
+#### Weights and gradients
+
+They move a layer at a time. There are (A + F + SF)/t among the c × e × d ranks that hold them in a dense model.
+Otherwise there are (A + SF)/t among those, and then FE/et among c × d. A gradient's elements have the size `gradient_element`. The embeddings' are left out.
+
+| `sharding` | a layer's weights | its gradients |
+| --- | --- | --- |
+| `none` | stay | an allreduce, once the last micro-batch has gone back through it |
+| `optimizer` | an all-gather at the start of an iteration, which its first pass waits for | a reduce-scatter, at that same time |
+| `full` | an all-gather for each pass, while the layer before computes | a reduce-scatter after each backward pass |
+
+A rank begins its next iteration when it has finished all of it.
+
+#### Overlap
+
+`overlap` lists the communication that runs beside computing. It is `["data"]` by default.
+
+| | runs beside | and otherwise |
+| --- | --- | --- |
+| `tensor` | its own block's matrix products | before and after them |
+| `context` | attention | before and after it |
+| `expert` | another micro-batch: one goes forward while another goes backward, with or without a pipeline. Under `1f1b`, that keeps more of them in flight. | in its own pass |
+| `data` | other layers' work | before the first pass and after the last, or between layers if the `sharding` is `full` |
+
+Overlap is not free. While any of its collectives is under way, a rank loses the share `host.library.overlap_cost` of its rate of computing, and that counts as exposed communication.
+A machine sets 0.45, which Stas Bekman's *Machine Learning Engineering* measured for FSDP. It is the least certain figure here, and decides how much a slow fabric hurts, so vary it.
+
+### Memory
+
+`memory_bytes` is the peak of the fullest rank. Above `host.memory` the run still gives its times, with the warning `out_of_memory`.
+
+| | bytes |
+| --- | --- |
+| weights and gradients, with the embeddings of the first and last stages | `element` and `gradient_element` for each. Under `full` sharding, only the rank's share and two whole layers. |
+| the optimiser's state | 12 for each weight, or for each of the rank's share under any sharding |
+| each layer that a micro-batch has yet to go back through | For each token, 2/t for each element of 5 × `hidden`, 2 × `attention_width`, `kv_width`, and twice the width of the feed-forward blocks that it goes through: 34nh/t in a plain model. Half that under FP8, or 2nh/t with `recompute = "full"`. Unfused attention that is not recomputed adds 5 for each score. |
+
+A library's buffers and the output layer's results are left out, so leave some room.

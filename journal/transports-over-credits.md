@@ -33,3 +33,35 @@ Microseconds for the victim of `examples/lossless-incast.toml`, which needs 172 
 | 64 KiB | 1,225 | 172 | 200 | 173 | 1,110 | 339 | 546 |
 
 A control saves the victim only if the queue that it aims for fits the buffer. The delay that `nscc` aims for does not follow from the buffer, and `rccc` drains its first windows' queue only slowly. Their constants were left as on Ethernet.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### With credits in place of Ethernet
+
+`uet` and `roce` also run among [routers with credits](../docs/network-model.md). That is a lossless fabric with congestion control, as in Slingshot and InfiniBand.
+In [this example](../examples/lossless-incast.toml) a victim shares a link with a flood. It takes 172 µs, as if it were alone, and 1,235 µs without congestion control:
+
+```console
+$ warpsim run examples/lossless-incast.toml --out controlled
+congestion       4256 marked
+$ warpsim run examples/lossless-incast.toml --out uncontrolled --set transport.congestion_control=none
+congestion       7147 marked
+```
+
+The NIC is the same, with these differences:
+
+| | with credits |
+| --- | --- |
+| marking | A router may mark a packet when that gets its credit, by all the bytes that wait for its output, except those of lower classes. An output whose link is idle for want of credit marks nothing. By default `router.ecn` spans a fifth to four fifths of `buffer`. |
+| paths | `routing.kind` alone picks them. Entropies do nothing, and `load_balancing` only says whether a connection uses all planes. |
+| sending | A class sends data while it has credit for a full packet. Control packets are bare headers, need credit too, and travel in the highest class. |
+| `nscc` | The default `target_delay` is at most the time that the endpoint's link takes for half a buffer, down to a quarter of the usual. There is a warning if the target's queue does not fit a buffer. |
+| `roce` | The default control is `dctcp`. |
+| `rccc` | Ports that lead to endpoints mark too, and each marked packet puts off the next grant by half its own time. That drains the queue which first windows build. |
+| refused | `hpcc`, since routers add no telemetry; and wormhole switching |
+| timeout | By default it is the longer of 4 ms and 2R. Before that, a `uet` connection that waits in silence asks for an acknowledgement: after 100 µs or twice its last round trip, and again whenever the silence is four times as long. |
+| results | The time series has `packets_marked`, but the `links` table and the report's charts have no marks. The `events` table has a `header` for each packet, which takes no bandwidth. |
+
+A victim is spared only if the queue that the control aims for fits a buffer.

@@ -1,5 +1,7 @@
 # Visits, and a switch that works output by output
 
+[Advancing a device in one call](advance.md) has replaced visits.
+
 **The problem.** A training step on 131,072 GPUs in an hour on 32 cores leaves about 220 ns for a packet and its share of an acknowledgement. The step on 16,384 took 347.
 A packet of a gradient ring took 2,250 instructions, and a sprayed one over five switches 6,900. Sorting and the engine's loop were a third of either.
 

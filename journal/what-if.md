@@ -67,3 +67,27 @@ The aim was 20 variants of a fault in the last tenth of the main job's traffic (
 | `corvane-19k`, wall time | 1.05 s | 3.3 s | 3.2 |
 
 The variant at 190 µs has the result and the tables of its run from zero. The sweep left 4.3 GB, most of it the variants' checkpoints.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Changes that reach back further than they seem to
+
+A Poisson stream draws its first gaps at time zero, however late it starts, and takes them from its endpoints' random
+numbers. Adding one therefore changes all that those endpoints draw afterwards. Give it a `seed` of its own, and it doesn't:
+
+```console
+$ warpsim run examples/failing-link.toml --from day1 --out incast --set 'traffic.1={kind="incast",to=[0],start="180us",messages=5,size="4KiB",load=0.1}'
+The run starts from zero, because … has had other random numbers. …
+$ warpsim run examples/failing-link.toml --from day1 --out seeded --set 'traffic.1={kind="incast",to=[0],start="180us",messages=5,size="4KiB",load=0.1,seed=1}'
+The run starts at …, and no later, because `traffic.1` differs from 180us on, …
+```
+
+These reach back too, and the run says so when they do:
+
+- A port books its link ahead, so a fault reaches back to when the packets that it loses were queued, and the first in-network reduction to those that it overtakes. Hellos are sent early: by a router's delay, or in an Ethernet tree by up to 10 µs.
+- New traffic reaches back to the start of any message that is then passing through a scale-up switch.
+- `measure = "steady"` follows from the traffic, and the default window from the faults too. To lengthen a run or add a fault from late on, give the window fixed edges.
+- Entries and faults draw by their place in the list, so add new ones at its end. An entry with `random` endpoints avoids the other entries', and may move when they change.
+- A new priority class changes every router's queues, and the first `duplicate-ack` changes what senders remember.

@@ -14,7 +14,7 @@ pub struct ServerKeys {
     pub machine: Option<Machine>,
     /// So many consecutive endpoints, such as GPUs, make a server. `rails` and `scale_up` need it. Default: `1`.
     pub endpoints: Option<u64>,
-    // In `rail-cluster.toml` it shortens a step from 2.413 ms to 1.73. It is off since it is a way of wiring that
+    // In `rail-cluster.toml` it shortens a step by over a quarter. It is off since it is a way of wiring that
     // only some designs have. Turn it on for those. See journal/jobs.md, and docs/jobs.md for the figures.
     /// Each leaf serves one rail of many servers, in place of all endpoints of a few. With a number n, a server's i-th endpoint
     /// is on rail i mod n. `true` gives each a rail of its own. It is for a fat tree, a Clos or a Dragonfly+. Default: `false`.

@@ -270,7 +270,7 @@ pub struct Transport {
     /// For `reliable`, `uet`: the most unacknowledged payload from one source to one destination. Under `uet` it is
     /// each connection's first and largest window, in bytes on the wire. Default: what an endpoint can send in 15us, and at
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path, and at least one round
-    /// trip and five packets, or a packet more than 16KiB. Under `ugal` and `progressive`, a short path gets more.
+    /// trip and five packets, or a packet more than 16KiB.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
     /// Default: 4ms, and under `uet` and `roce` at least two round trips; on Ethernet under `uet`, and selective `roce`

@@ -1,4 +1,4 @@
-//! Reduction and multicast in switches, for either kind of fabric. `docs/in-network.md` describes it.
+//! Reduction and multicast in switches, for either kind of fabric. `journal/in-network.md` has its rules.
 //!
 //! ```text
 //!                     root: sums          A rank's `member` sends its packets up a `tree`.

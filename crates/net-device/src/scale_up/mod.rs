@@ -1,4 +1,4 @@
-//! A server's scale-up switch. `docs/jobs.md` gives its rules, and `journal/scale-up-switch.md` their reasons.
+//! A server's scale-up switch. `journal/scale-up-switch.md` gives its rules, and their reasons.
 //!
 //! It blocks nothing but at its ports, has room for all that waits, and carries messages without cutting them up.
 //!

@@ -1,4 +1,4 @@
-//! `warpsim explain`: where messages waited, and which links are to blame. `docs/explain.md` gives the rules.
+//! `warpsim explain`: where messages waited, and which links are to blame. `journal/explain.md` gives the rules.
 //!
 //! A [`Tracer`] watches the events of a replay from outside, with the few observations that only it needs.
 //! Each part of the network has one. A packet's record travels with it from tracer to tracer, and back to its source.

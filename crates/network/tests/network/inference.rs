@@ -1,4 +1,4 @@
-//! An inference job takes the times that arithmetic and queueing theory give, and sends what `docs/inference.md` says.
+//! An inference job takes the times that arithmetic and queueing theory give, and sends what `journal/applications.md` says.
 
 use crate::study::*;
 

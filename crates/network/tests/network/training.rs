@@ -1,4 +1,4 @@
-//! A training job computes and sends what `docs/training.md` says, in that order.
+//! A training job computes and sends what `journal/training.md` says, in that order.
 
 use crate::study::*;
 

@@ -36,7 +36,7 @@ pub fn check(scenario: &Scenario, run: &Run) {
     check_end(scenario, &result, &series, &last);
 }
 
-/// Two things that `docs/ethernet.md` describes take more events than that, and the keys bound both.
+/// Two things that `journal/ethernet.md` and `journal/connections.md` describe take more events than that, and the keys bound both.
 fn most_fruitless_events(scenario: &Scenario, network: &Value) -> u64 {
     // Each message of a crowd is a flow of its own. If all are cut off, each has 100 retries of some ten events.
     let is_cut_off = scenario.may_drop && has_connections(&scenario.keys);
@@ -111,7 +111,7 @@ fn watch_model(network: &impl Model, series: &Series, limit: u64) -> Last {
     }
 }
 
-/// The run must have ended within the times that `docs/network-model.md` and `docs/ethernet.md` state.
+/// The run must have ended within the times that `journal/router-events.md` and `journal/connections.md` state.
 fn check_end(scenario: &Scenario, result: &Value, series: &Series, last: &Last) {
     let (end, network) = (result["end_time_ps"].as_u64().unwrap(), &result["network"]);
     let transport = &scenario.keys["transport"];

@@ -1,4 +1,4 @@
-//! Jobs: ranks that compute, and communicate through collectives and messages. `docs/jobs.md` describes them.
+//! Jobs: ranks that compute, and communicate through collectives and messages. `docs/jobs.md` and `docs/collectives.md` describe them.
 //!
 //! ```text
 //!  repeated ─┐            ┌─▶ collective ─▶ phase
