@@ -15,6 +15,7 @@ pub mod model;
 pub mod network_model;
 pub mod out_of_band;
 pub mod outgoing;
+mod reducing;
 pub mod reduction;
 pub mod sampling;
 mod scale_up;

@@ -19,7 +19,7 @@ use crate::any_network::AnyNetwork;
 use crate::cargo::Carrier;
 use crate::change::Differences;
 use crate::network_model::NetworkModel;
-use crate::{reduction, sampling};
+use crate::{reducing, sampling};
 
 /// A kind of fabric.
 pub trait FabricKind: Sized + 'static {
@@ -131,7 +131,7 @@ impl<F: FabricKind> Model for NetworkModel<F> {
                         sampling::on_timer(probe, sent, device, self, cx);
                         Ok(())
                     }
-                    Event::Reduction(signal) => reduction::handle(signal, device, self, cx),
+                    Event::Reduction(signal) => reducing::handle(signal, device, self, cx),
                     _ => device.handle(event, self, cx),
                 }
             },

@@ -25,7 +25,7 @@ enum Role {
 }
 
 impl Aggregator {
-    pub(super) fn new(node: Node, network: &Network) -> Self {
+    pub(crate) fn new(node: Node, network: &Network) -> Self {
         let role = match node {
             Node::Router(router) => Role::Switch(Sums::new(network.placement.twin(router))),
             Node::Endpoint(_) => Role::Endpoint(Vec::new()),
@@ -33,7 +33,7 @@ impl Aggregator {
         Self { role, lanes: Lanes::default() }
     }
 
-    pub(super) fn handle<D: Lender>(
+    pub(crate) fn handle<D: Lender>(
         &mut self,
         signal: Signal,
         outlet: &mut Outlet<D>,

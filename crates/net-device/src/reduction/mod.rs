@@ -8,11 +8,10 @@
 //!       member    member   member    member
 //! ```
 
-mod aggregator;
-mod handler;
-mod lanes;
+pub(crate) mod aggregator;
+pub(crate) mod lanes;
 mod member;
 mod sums;
 
 pub use self::aggregator::Aggregator;
-pub use self::handler::handle;
+pub use crate::reducing::handle;

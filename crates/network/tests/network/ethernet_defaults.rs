@@ -62,7 +62,7 @@ fn without_trimming_a_queue_holds_five_round_trips_and_the_target_delay_is_one()
     for (keys, round_trips) in [("", 5), (TRIMMING, 1)] {
         let said = uet().with(keys).build().unwrap().describe().join("\n");
         assert!(
-            said.contains(&format!("queues of {};", warpsim_model::Bytes(round_trips * packets * 4160))),
+            said.contains(&format!("queues of {:.4};", warpsim_model::Bytes(round_trips * packets * 4160))),
             "{said}"
         );
     }

@@ -139,7 +139,7 @@ fn its_scheduler_serves_the_longer_queue_however_it_is_run() {
     };
     let run = |flags: &str| {
         program.run(&format!(
-            "--lenient --set router.queue=1MiB --set traffic=[{},{}] {flags}",
+            "--lenient --set router.dynamic_threshold=1 --set traffic=[{},{}] {flags}",
             flood(1, 2, 0),
             flood(3, 1, 1)
         ))

@@ -5,11 +5,11 @@ use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::reduction::Signal;
 
-use super::aggregator::Aggregator;
-use super::lanes::{Lender, Outlet};
 use crate::any_device::AnyDevice;
 use crate::any_network::AnyNetwork;
 use crate::link_layer::link_end::{Loan, Stretch};
+use crate::reduction::aggregator::Aggregator;
+use crate::reduction::lanes::{Lender, Outlet};
 
 #[inline(never)]
 pub fn handle<M: AnyNetwork>(
