@@ -133,6 +133,8 @@ pub struct Router {
     /// For `ethernet`: the shares of an output that priority classes get while they all wait, by `class` and the lowest first.
     /// Each is from 1 to 1,000. Default: a higher class always goes first.
     pub class_weights: Option<Vec<u64>>,
+    /// For `ethernet`: how an output picks among priority classes. A program can add its own. Default: `priority`.
+    pub scheduler: Option<KindChoice>,
     /// Whether packets that leave a long queue are marked, under the transports `uet` and `roce`. A table sets the thresholds. Default: `true`.
     pub ecn: Option<EcnChoice>,
     // A sender learns of a loss without a timeout; that gain was not measured by itself. It is off since Ultra
@@ -270,7 +272,7 @@ pub struct Transport {
     /// For `reliable`, `uet`: the most unacknowledged payload from one source to one destination. Under `uet` it is
     /// each connection's first and largest window, in bytes on the wire. Default: what an endpoint can send in 15us, and at
     /// least 32 × `mtu`; under `uet`, what it can send in 1.5 round trips of the connection's path, and at least one round
-    /// trip and five packets, or a packet more than 16KiB. Under `ugal` and `progressive`, a short path gets more.
+    /// trip and five packets, or a packet more than 16KiB.
     pub window: Option<Bytes>,
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered.
     /// Default: 4ms, and under `uet` and `roce` at least two round trips; on Ethernet under `uet`, and selective `roce`

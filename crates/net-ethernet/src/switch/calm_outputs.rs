@@ -138,7 +138,7 @@ impl Switch {
             let class = if design.classes == 1 {
                 Some(0)
             } else {
-                sole_class(port, data).filter(|_| design.class_weights.is_none())
+                sole_class(port, data).filter(|_| design.scheduler.is_none())
             };
             let has_room =
                 u64::from(port.waiting) + data.len() as u64 * u64::from(full.bytes) <= limits.calm.into();
