@@ -1,12 +1,14 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::kernel::{Envelope, Key, LpSpan, Narrow, REACH, copy_fresh};
-use warpsim_model::{Event, Model, Time};
+use smallvec::SmallVec;
+use warpsim_model::kernel::{Envelope, Item, Key, LpSpan, Narrow, REACH, copy_fresh};
+use warpsim_model::{Event, Model, Time, touch};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
 use crate::round::mail::Letters;
-use crate::round::mailbox::{AntiMessage, Mailbox, Mailed, NarrowPages};
+use crate::round::mailbox::{AntiMessage, Bundle, Mailbox, Mailed, NarrowPages};
+use crate::round::paged_mail::{Page, read_pages};
 use crate::round::plan::{RoundOutput, RoundPlan};
 
 /// Sends are put in the mail once there are so many, so that few are held twice.
@@ -17,20 +19,37 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
-        mail: impl Iterator<Item = Letters<'m, M::Event>> + Clone,
+        mail: impl Iterator<Item = Letters<'m, M::Event>>,
     ) -> Result<(), Malformed> {
-        mail.clone().for_each(Letters::touch);
-        for letters in mail {
-            for (events, anti_message) in letters.bundles().flat_map(|bundle| bundle.runs()) {
-                self.block.calendar.extend(events);
-                self.worker.work += events.len() / 4;
-                anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
-            }
-            self.worker.work +=
-                self.block.calendar.extend_narrow(self.plan.mail_base, letters.arrivals()) / 4;
-            self.block.calendar.extend_narrow(self.plan.mail_base, letters.refunds());
+        let letters = &mut SmallVec::<[_; 64]>::new();
+        mail.for_each(|own| letters.push(own));
+        if letters.is_empty() {
+            return Ok(());
         }
+        let bundles = letters.iter().flat_map(|letters| letters.bundles());
+        bundles.clone().for_each(|bundle| touch(bundle.events));
+        for (events, anti_message) in bundles.flat_map(Bundle::runs) {
+            self.block.calendar.extend(events);
+            self.worker.work += events.len() / 4;
+            anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
+        }
+        self.worker.work += self.read_narrow(letters.iter().filter_map(|letters| letters.arrivals())) / 4;
+        self.read_narrow(letters.iter().filter_map(|letters| letters.refunds()));
         Ok(())
+    }
+
+    /// Files the lists that have these `last` pages, and says how many events they have.
+    #[inline(always)]
+    fn read_narrow<'m, T: Narrow + Item<M::Event> + 'm>(
+        &mut self,
+        last: impl Iterator<Item = Page<'m, T>>,
+    ) -> usize {
+        let (calendar, base, mut count) = (&mut self.block.calendar, self.plan.mail_base, 0);
+        read_pages(last, |page| {
+            calendar.extend_narrow(base, page);
+            count += page.len();
+        });
+        count
     }
 
     /// Ends a quantum: takes the calendar's buckets back, and puts on its way all that the quantum sent and did not file.

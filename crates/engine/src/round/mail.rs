@@ -8,9 +8,9 @@ use std::mem::take;
 
 use crossbeam_utils::CachePadded;
 use warpsim_model::kernel::{Arrival, Refund};
-use warpsim_model::touch;
 
 use super::mailbox::{Bundle, Mailbox, Mailed, NarrowPages};
+use super::paged_mail::Page;
 use super::routes::Routes;
 use super::sorted_mail::SortedMail;
 use super::summary::Receivers;
@@ -85,7 +85,7 @@ impl<E: Copy> Mail<E> {
     #[inline]
     pub fn for_block(&self, task: usize) -> Option<Letters<'_, E>> {
         let letters = Letters { mail: self, task };
-        let has_narrow = letters.arrivals().next().is_some() || letters.refunds().next().is_some();
+        let has_narrow = letters.arrivals().is_some() || letters.refunds().is_some();
         (has_narrow || letters.bundles().next().is_some()).then_some(letters)
     }
 
@@ -138,28 +138,20 @@ pub(crate) struct Letters<'a, E> {
 }
 
 impl<'a, E: Copy> Letters<'a, E> {
-    /// Brings it into the cache from wherever its sender left it.
-    #[inline]
-    pub fn touch(self) {
-        self.bundles().for_each(|bundle| touch(bundle.events));
-        self.arrivals().for_each(touch);
-        self.refunds().for_each(touch);
-    }
-
     /// In the order in which they were sent.
     #[inline]
-    pub fn bundles(self) -> impl Iterator<Item = Bundle<'a, E>> {
+    pub fn bundles(self) -> impl Iterator<Item = Bundle<'a, E>> + Clone {
         self.mail.sorted.bundles(self.task)
     }
 
     /// These and the refunds must be read last, since one may have the key of an event that is cancelled.
     #[inline]
-    pub fn arrivals(self) -> impl Iterator<Item = &'a [Arrival]> {
-        self.mail.pages.arrivals.pages(self.task)
+    pub fn arrivals(self) -> Option<Page<'a, Arrival>> {
+        self.mail.pages.arrivals.last_page(self.task)
     }
 
     #[inline]
-    pub fn refunds(self) -> impl Iterator<Item = &'a [Refund]> {
-        self.mail.pages.refunds.pages(self.task)
+    pub fn refunds(self) -> Option<Page<'a, Refund>> {
+        self.mail.pages.refunds.last_page(self.task)
     }
 }

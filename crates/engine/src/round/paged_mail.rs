@@ -3,6 +3,7 @@
 //! Each is written once, where its block will read it. Pages are taken one after another from one stretch of memory, which can
 //! therefore be fetched ahead of the writes, however many tasks there are. See journal/paged-mail.md.
 
+use smallvec::SmallVec;
 use warpsim_model::kernel::prefetch_to_write;
 use warpsim_model::prefetch_at;
 use zerocopy::FromZeros;
@@ -14,6 +15,8 @@ use super::summary::Receivers;
 const PAGE: usize = 16;
 /// A page is fetched so many pages before it is taken.
 const AHEAD: usize = 4;
+/// The same before it is read.
+const READ_AHEAD: usize = 6;
 /// There may always be so many pages, however few are used.
 const SPARE_PAGES: usize = 64;
 
@@ -83,15 +86,10 @@ impl<T: Copy + FromZeros> PagedMail<T> {
         }
     }
 
-    /// A task's items, page by page from the last.
+    /// That of a task's items, if it has any.
     #[inline]
-    pub fn pages(&self, task: usize) -> impl Iterator<Item = &[T]> + Clone {
-        let mut list =
-            self.lists.get(task).filter(|_| self.hint.may_have(task)).map_or(0, |&list| list as usize);
-        std::iter::from_fn(move || {
-            let page = list.checked_sub(1)? / PAGE;
-            Some(&self.items[page * PAGE..std::mem::replace(&mut list, self.earlier[page] as usize)])
-        })
+    pub fn last_page(&self, task: usize) -> Option<Page<'_, T>> {
+        Page::of(self, *self.lists.get(task).filter(|_| self.hint.may_have(task))?)
     }
 
     /// How many items its pages could hold.
@@ -115,6 +113,61 @@ impl<T: Copy + FromZeros> PagedMail<T> {
     }
 }
 
+/// The last page of a list.
+#[derive(Clone, Copy)]
+pub(crate) struct Page<'a, T> {
+    mail: &'a PagedMail<T>,
+    number: u32,
+    length: u32,
+}
+
+impl<'a, T> Page<'a, T> {
+    #[inline(always)]
+    fn of(mail: &'a PagedMail<T>, list: u32) -> Option<Self> {
+        let last = list.checked_sub(1)?;
+        Some(Self { mail, number: last / PAGE as u32, length: last % PAGE as u32 + 1 })
+    }
+
+    #[inline(always)]
+    fn items(&self) -> &'a [T] {
+        &self.mail.items[self.number as usize * PAGE..][..self.length as usize]
+    }
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        let (start, last) = (self.items().as_ptr(), size_of_val(self.items()) - 1);
+        (0..PAGE * size_of::<T>() + 63)
+            .step_by(64)
+            .for_each(|offset| prefetch_at(start.wrapping_byte_add(offset.min(last))));
+    }
+}
+
+/// Shows `read` the items of each page of some lists, given their `last` ones.
+///
+/// They lie in other cores' caches. So the lists are followed side by side, and each page is fetched while earlier ones are read.
+#[inline(always)]
+pub(crate) fn read_pages<'a, T: 'a>(last: impl Iterator<Item = Page<'a, T>>, mut read: impl FnMut(&'a [T])) {
+    let pages = &mut SmallVec::<[Page<T>; 128]>::new();
+    let add = |pages: &mut SmallVec<_>, page: Page<'a, T>| {
+        prefetch_at(page.mail.earlier.as_ptr().wrapping_add(page.number as usize));
+        if pages.len() < READ_AHEAD {
+            page.prefetch();
+        }
+        pages.push(page);
+    };
+    last.for_each(|page| add(pages, page));
+    let mut followed = 0;
+    while let Some(&Page { mail, number, .. }) = pages.get(followed) {
+        Page::of(mail, mail.earlier[number as usize]).into_iter().for_each(|page| add(pages, page));
+        followed += 1;
+    }
+    let pages = pages.as_slice();
+    for (nth, page) in pages.iter().enumerate() {
+        pages.get(nth + READ_AHEAD).inspect(|later| later.prefetch());
+        read(page.items());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use warpsim_model::Random;
@@ -133,7 +186,8 @@ mod tests {
             }
             expected.resize(200, Vec::new());
             for (task, expected) in expected.iter().enumerate() {
-                let mut items = Vec::from_iter(mail.pages(task).flatten().copied());
+                let mut items = Vec::<u64>::new();
+                read_pages(mail.last_page(task).into_iter(), |page| items.extend(page));
                 items.sort_unstable();
                 assert_eq!(&items, expected);
             }

@@ -139,21 +139,13 @@ impl<E: Event> Calendar<E> {
         self.file(envelopes);
     }
 
-    /// The same for some `pages` of narrow events that have this `base`, and returns how many they are. They all take much the same
-    /// time, so one stands for all.
+    /// The same for narrow events that have this `base`. They all take much the same time, so one stands for all.
     #[inline]
-    pub fn extend_narrow<'a, T: Narrow + Item<E> + 'a>(
-        &mut self,
-        base: Time,
-        pages: impl Iterator<Item = &'a [T]>,
-    ) -> usize {
-        let (mut count, mut sample) = (0, None);
-        for page in pages {
-            (count, sample) = (count + page.len(), sample.or(page.get(page.len() / 2)));
-            self.file_narrow(base, page);
+    pub fn extend_narrow(&mut self, base: Time, items: &[impl Narrow + Item<E>]) {
+        if let Some(item) = items.get(items.len() / 2) {
+            self.count_mail(item.address().time(base), items.len());
+            self.file_narrow(base, items);
         }
-        sample.inspect(|item| self.count_mail(item.address().time(base), count));
-        count
     }
 
     /// Adds events, and leaves it to the caller to [count](Self::count_delay) them.
