@@ -36,11 +36,3 @@ pub use panics::{EnginePanic, HookPanic, catch_engine_panics, catch_hook_panics,
 pub use warpsim_catalog::{HostId, Owners, count_lps};
 pub use warpsim_partition::{self as partition, Load, Profile, Scaling, Traffic, round_trips_in_a_round};
 pub use wire::{Codec, Dictionary, Entry, Malformed};
-
-/// TEMP
-pub fn exp(n: usize) -> u64 {
-    static V: std::sync::OnceLock<[u64; 16]> = std::sync::OnceLock::new();
-    V.get_or_init(|| {
-        std::array::from_fn(|n| std::env::var(format!("X{n}")).map_or(0, |v| v.parse().unwrap()))
-    })[n]
-}

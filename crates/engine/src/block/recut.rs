@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::kernel::{Envelope, Key, LpSpan};
 use warpsim_model::{Model, Time};
 
 use super::lp::Lp;
@@ -54,8 +54,8 @@ impl<M: Model> Block<M> {
     #[cold]
     pub(super) fn inherit_events(&mut self) {
         for calendar in self.inherited.take().iter().flat_map(|calendars| calendars.iter()) {
-            let mut events = calendar.events();
-            events.retain(|envelope| self.ids.contains(&envelope.to.0));
+            let (own, mut events) = (LpSpan::from(self.ids.clone()), Vec::new());
+            calendar.copy_events(|lp| own.holds(lp), &mut events);
             self.calendar.file(&events);
         }
     }

@@ -35,21 +35,6 @@ impl<M: Model> Review<'_, M> {
         });
         control.balancer.postponed = planned.take_if(|_| is_in_window);
         // New cuts may shorten the lookahead, so no block may be left behind the horizon that the old one gave.
-        if crate::exp(9) > 0
-            && let Some(p) = &planned
-        {
-            let (a, b) = (self.has_room_for(p), self.settle(p));
-            let c = &self.round.control;
-            eprintln!(
-                "  plan at {} parts {}->{} new {} la {} room {a} settled {b} horizon {}",
-                gvt.time().0 as f64 / 1e9,
-                c.balancer.parts.len(),
-                p.len(),
-                p.iter().filter(|p| p.task.is_none()).count(),
-                c.balancer.lookahead,
-                gvt >= c.plan.horizon
-            );
-        }
         if let Some(planned) = planned.filter(|planned| self.has_room_for(planned)) {
             if self.settle(&planned) && gvt >= self.round.control.plan.horizon {
                 self.recut(planned)?;

@@ -34,9 +34,8 @@ pub struct Quantum<E: Copy> {
     pub(crate) bucket_scale: u64,
     /// Those of the block's calendar.
     pub buckets: Buckets<E>,
-    /// The packets that [outboxes](crate::Outbox) have taken, and when the bucket begins.
+    /// The packets that [outboxes](crate::Outbox) have taken.
     pub outgoing: Outgoing,
-    pub(crate) base: Time,
     /// The quantum's own credits.
     pub early: EarlyCredits,
     /// One [alarm](crate::Event::as_alarm) that is due within the quantum, and so before `alarms_before`.
@@ -78,7 +77,6 @@ impl<E: Copy> Default for Quantum<E> {
             block: LpSpan::default(),
             buckets: Buckets::default(),
             outgoing: Outgoing::default(),
-            base: Time::ZERO,
             early: EarlyCredits::default(),
             alarm: None,
             alarms_before: Time::ZERO,
@@ -106,7 +104,7 @@ impl<E: Copy> Quantum<E> {
             self.narrow_before = if spacing.length() <= LONGEST_NARROW { base + REACH } else { Time::ZERO };
             (self.filed_before, self.narrow_filed_before) =
                 (filed_before, filed_before.min(self.narrow_before));
-            (self.base, self.bucket_scale) = (base, spacing.scale());
+            self.bucket_scale = spacing.scale();
         }
     }
 

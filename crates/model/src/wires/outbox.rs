@@ -4,7 +4,7 @@
 
 use zerocopy::FromZeros;
 
-use crate::kernel::{Address, Arrival, LpSpan, Narrow, STAGES};
+use crate::kernel::{Address, Arrival, LpSpan, STAGES};
 use crate::{Context, Header, Link, LpId, Model, PORTS, Time};
 
 /// All that has been sent in this way in one stage of a quantum.
@@ -12,8 +12,6 @@ use crate::{Context, Header, Link, LpId, Model, PORTS, Time};
 pub struct Outgoing {
     room: Vec<Arrival>,
     count: usize,
-    /// Whether the last outbox has taken a packet for an LP that it may not be routine to send to.
-    has_strays: bool,
 }
 
 impl Outgoing {
@@ -50,16 +48,15 @@ pub struct Batch<'a> {
     /// The place of its next packet. The `count` follows when it is [closed](Self::close).
     next: usize,
     count: &'a mut usize,
-    has_strays: &'a mut bool,
     address: Address,
     latest: Time,
     reach: LpSpan,
 }
 
 impl<M: Model> Context<'_, M> {
-    /// Lends `work` an outbox for packets that take the `least` delay or more.
+    /// An outbox for packets that take the `least` delay or more.
     #[inline(always)]
-    pub fn with_outbox<T>(&mut self, least: Time, work: impl FnOnce(Outbox) -> T) -> T {
+    pub fn outbox(&mut self, least: Time) -> Outbox<'_> {
         let quantum = &mut self.effects.quantum;
         let (classes, narrow_before) = (quantum.routine_classes(least), quantum.narrow_before);
         let reach = match classes & 0b111 {
@@ -67,27 +64,17 @@ impl<M: Model> Context<'_, M> {
             0b110 => self.counters.neighbours.near,
             _ => LpSpan::default(),
         };
-        let first = quantum.outgoing.count;
-        let result = work(Outbox { outgoing: &mut quantum.outgoing, classes, reach, narrow_before });
-        if quantum.outgoing.has_strays {
-            self.send_in_envelopes(first, least);
-        }
-        result
-    }
-
-    /// Takes the packets from the `first` on out again, so that the engine checks each one's delay.
-    #[cold]
-    fn send_in_envelopes(&mut self, first: usize, least: Time) {
-        let outgoing = &mut self.effects.quantum.outgoing;
-        outgoing.has_strays = false;
-        for place in first..std::mem::replace(&mut outgoing.count, first) {
-            let envelope = self.effects.quantum.outgoing.room[place].widen(self.effects.quantum.base);
-            self.effects.send(envelope.key.time() - least, envelope);
-        }
+        Outbox { outgoing: &mut quantum.outgoing, classes, reach, narrow_before }
     }
 }
 
 impl Outbox<'_> {
+    /// Whether its packets can be [sent](Batch::send) to any switch from the first of these LPs to the second.
+    #[inline(always)]
+    pub fn reaches(&self, [first, last]: [LpId; 2]) -> bool {
+        self.reach.holds(first) & self.reach.holds(last)
+    }
+
     /// A batch of so many packets at `most` for a `port` of the LP that the link leads to, which are due by the `latest` time. There is
     /// none unless the engine is running safe events, and all such sends are routine.
     #[inline(always)]
@@ -98,15 +85,15 @@ impl Outbox<'_> {
         if self.outgoing.room.len() < self.outgoing.count + most {
             self.outgoing.grow(most);
         }
-        let (Outgoing { room, count, has_strays }, address) =
+        let (Outgoing { room, count }, address) =
             (&mut *self.outgoing, Address::new(Time::ZERO, link.lp(), port));
-        Some(Batch { room, next: *count, count, has_strays, address, latest, reach: self.reach })
+        Some(Batch { room, next: *count, count, address, latest, reach: self.reach })
     }
 }
 
 impl Batch<'_> {
     /// Has a packet come at this `time`. The `header` is copied, and `amend` is given the copy. It may name a
-    /// [switch](Model::is_switch) and a port to which the packet is to go instead.
+    /// [switch](Model::is_switch) that the outbox [reaches](Outbox::reaches), and a port there, to which the packet is to go instead.
     #[inline(always)]
     pub fn send(
         &mut self,
@@ -118,11 +105,7 @@ impl Batch<'_> {
         let packet = &mut self.room[self.next];
         packet.header = *header;
         let address = amend(&mut packet.header).map_or(self.address, |(switch, port)| {
-            assert!(port < PORTS, "a packet was sent to a port whose number is too high");
-            if !self.reach.holds(switch) {
-                std::hint::cold_path();
-                *self.has_strays = true;
-            }
+            assert!(self.reach.holds(switch) && port < PORTS, "a packet was sent out of its outbox's reach");
             Address::new(Time::ZERO, switch, port)
         });
         (packet.address, self.next) = (address.at(time), self.next + 1);

@@ -12,9 +12,10 @@ use warpsim_net_design::wire::frame::{Frame, Kind};
 use warpsim_net_topology::packet::Leg;
 use warpsim_net_topology::topology::slicing::Slicing;
 use warpsim_net_topology::with_homes;
+use zerocopy::FromZeros;
 
 use super::Switch;
-use super::calm_outputs::{AHEAD, Round};
+use super::calm_outputs::{AHEAD, Pass};
 use super::derived::needs_care;
 use super::output::take_first;
 use crate::model::Context;
@@ -33,7 +34,10 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if through - cx.now() >= self.least_span(network) && self.may_go_by_output(frames.len(), network) {
+        if self.may_go_by_output(frames.len(), network) {
+            if through - cx.now() < self.least_span(network) {
+                return self.advance_briefly(frames, through, network, cx);
+            }
             let interval = self.records.interval_from(cx.now(), network);
             let is_sound =
                 !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
@@ -48,13 +52,50 @@ impl Switch {
         self.advance_in_order(frames, through, network, cx)
     }
 
-    /// A shorter call has too few packets for each output to pay for finding them.
+    /// Gives each frame straight to its output, and then has those send what they can. Each keeps its own time, so no heap of departures is needed.
+    #[inline(never)]
+    fn advance_briefly(
+        &mut self,
+        frames: &mut Packets,
+        through: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let frame = &mut Frame::new_zeroed();
+        frames.sort();
+        while let Some((time, port, header)) = frames.peek() {
+            let output = self.live_plain_output(&Frame::read(port, header), network);
+            let Some(id) = output.filter(|_| !needs_care(&Frame::read(port, header))) else {
+                self.due = Time::ZERO;
+                return self.advance_in_order(frames, through, network, cx);
+            };
+            frames.next();
+            self.output(id, network).take(frame.refill((port, header)), time, cx);
+            let waits = self.ports[id.index()].waiting > 0;
+            self.derived.agenda(&self.ports).words_mut()[id.index() / 64] |= u64::from(waits) << (id.0 % 64);
+        }
+        let mut due = Time::MAX;
+        for nth in 0..self.ports.len().div_ceil(64) {
+            let busy = self.derived.agenda(&self.ports).words_mut()[nth];
+            let pass = &mut Pass { first: 64 * nth as u16, busy, listed: 0, due };
+            pass.skip_idle(busy, &self.ports, through);
+            for bit in bits(pass.busy).map(|place| 1 << place) {
+                let id = pass.first_of(bit);
+                self.output(id, network).advance_to(through, cx);
+                pass.finish(bit, (&self.ports[id.index()], &mut []), false);
+            }
+            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (pass.listed, pass.due);
+        }
+        self.due = due;
+        Ok(())
+    }
+
+    /// The time of a full packet on its quickest link. A shorter call has too few for each output to pay for dealing them out.
     #[inline(always)]
     fn least_span(&mut self, network: &Network) -> Time {
         let span = self.derived.least_span.unwrap_or_else(|| {
             let lengths = self.ports().map(|(_, port, _)| port.usual(network).full.length);
-            let tenths: u64 = std::env::var("K").map_or(10, |v| v.parse().unwrap());
-            Time(lengths.min().unwrap_or_default().0 * tenths / 10)
+            lengths.min().unwrap_or_default()
         });
         *self.derived.least_span.insert(span)
     }
@@ -174,28 +215,29 @@ impl Switch {
         let mut due = Time::MAX;
         for (nth, used) in lanes.used().iter().enumerate() {
             let busy = used | self.derived.agenda(&self.ports).words_mut()[nth];
-            let round = &mut Round { first: 64 * nth as u16, busy, listed: 0, due };
+            let pass = &mut Pass { first: 64 * nth as u16, busy, listed: 0, due };
+            pass.skip_idle(busy & !used, &self.ports, through);
             if nth > 0 {
-                bits(busy)
+                bits(pass.busy)
                     .take(AHEAD)
-                    .for_each(|place| self.queues.prefetch_next(round.first_of(1 << place), &self.ports));
+                    .for_each(|place| self.queues.prefetch_next(pass.first_of(1 << place), &self.ports));
             }
             for bit in bits(routed.get(nth).copied().unwrap_or(0)).map(|place| 1 << place) {
-                let id = round.first_of(bit);
+                let id = pass.first_of(bit);
                 let rest = self.take_routed(id, lanes.packets(id.index()), network, cx);
-                self.advance_output((round, bit), rest, through, network, cx);
+                self.advance_output((pass, bit), rest, through, network, cx);
             }
-            while round.busy != 0 {
-                if let Some(taken) = self.advance_calmly(round, &lanes, times, network, cx) {
+            while pass.busy != 0 {
+                if let Some(taken) = self.advance_calmly(pass, &lanes, times, network, cx) {
                     let (bit, frames) = (
-                        round.busy & round.busy.wrapping_neg(),
-                        lanes.packets(round.first_of(round.busy).index()),
+                        pass.busy & pass.busy.wrapping_neg(),
+                        lanes.packets(pass.first_of(pass.busy).index()),
                     );
                     let rest = [0, 1].map(|track| frames[track].among(taken[track]..frames[track].len()));
-                    self.advance_output((round, bit), rest, through, network, cx);
+                    self.advance_output((pass, bit), rest, through, network, cx);
                 }
             }
-            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (round.listed, round.due);
+            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (pass.listed, pass.due);
         }
         self.due = due;
     }
@@ -204,16 +246,16 @@ impl Switch {
     #[inline(never)]
     fn advance_output(
         &mut self,
-        (round, bit): (&mut Round, u64),
+        (pass, bit): (&mut Pass, u64),
         frames: [Track; 2],
         through: Time,
         network: &Network,
         cx: &mut Context,
     ) {
-        let id = round.first_of(bit);
+        let id = pass.first_of(bit);
         let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
         self.output(id, network).advance(frames, through, cx);
-        round.finish(bit, (&self.ports[id.index()], self.queues.of_output(id).0), was_draining);
+        pass.finish(bit, (&self.ports[id.index()], self.queues.of_output(id).0), was_draining);
     }
 
     /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg. Returns the rest.

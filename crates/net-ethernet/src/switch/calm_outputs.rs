@@ -3,7 +3,7 @@
 //! An output has only a few frames in a call, so finding out what applies to it would take longer than sending them. That is done once for
 //! a run of outputs that have one kind of link.
 
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 
 use warpsim_model::{Lanes, Outbox, Time, Track};
 use warpsim_net_base::ids::PortId;
@@ -25,7 +25,7 @@ const LONGEST: Time = Time(1 << 36);
 
 /// The way through 64 of a switch's outputs, each of which has a bit.
 #[derive(Clone, Copy)]
-pub struct Round {
+pub struct Pass {
     pub first: u16,
     /// Those that are yet to be advanced, and those that have been and have a departure.
     pub busy: u64,
@@ -34,11 +34,28 @@ pub struct Round {
     pub due: Time,
 }
 
-impl Round {
+impl Pass {
     /// The first of some `outputs`.
     #[inline(always)]
     pub fn first_of(&self, outputs: u64) -> PortId {
         PortId(self.first + outputs.trailing_zeros() as u16)
+    }
+
+    /// Ends the turns of those of some `outputs` with no frames that have no departure up to the time `through` either.
+    #[inline(always)]
+    pub fn skip_idle(&mut self, mut outputs: u64, ports: &[Port], through: Time) {
+        while outputs != 0 {
+            let (bit, port) = (outputs & outputs.wrapping_neg(), &ports[self.first_of(outputs).index()]);
+            let idle = bit * u64::from(port.free_at > through);
+            let departure = select_unpredictable(
+                port.free_at > through,
+                port.departure().unwrap_or(Time::MAX),
+                Time::MAX,
+            );
+            self.due = self.due.min(departure);
+            (outputs, self.busy, self.listed) =
+                (outputs ^ bit, self.busy ^ idle, self.listed | (bit * u64::from(departure < Time::MAX)));
+        }
     }
 
     /// Ends the turn of the output that has this `bit`, and these `queues`. It `was_draining` if it had data waiting, and got no more.
@@ -55,20 +72,20 @@ impl Round {
 }
 
 impl Switch {
-    /// Advances the first of a round's busy outputs, and the next for as long as they have the same kind of link. It stops at one that is
+    /// Advances the first of a pass's busy outputs, and the next for as long as they have the same kind of link. It stops at one that is
     /// not calm through the call's end, and then says how many of that one's data and control packets it has taken.
     ///
     /// The interval of the time series in which the call begins lasts through the first of two times, and the call the second.
     #[inline(always)]
     pub(super) fn advance_calmly(
         &mut self,
-        round: &mut Round,
+        pass: &mut Pass,
         lanes: &Lanes,
         [interval, through]: [Time; 2],
         network: &Network,
         cx: &mut Context,
     ) -> Option<[usize; 2]> {
-        let port = &self.ports[round.first_of(round.busy).index()];
+        let port = &self.ports[pass.first_of(pass.busy).index()];
         let (limits, usual) = (network.ethernet().switch.limits(port.link), port.usual(network));
         if usual.full.length.max(usual.ack.length) > LONGEST
             || through.saturating_sub(interval) > network.recording.sample_every
@@ -78,9 +95,7 @@ impl Switch {
         let terms =
             Terms { through, limits, usual, full: usual.full, header: network.transport.header, network };
         let gauge = &mut Gauge::new(terms, interval, self.records.longest_through(interval, network));
-        let taken = cx.with_outbox(usual.least_flight, |outbox| {
-            self.advance_alike(round, lanes, &terms, gauge, outbox)
-        });
+        let taken = self.advance_alike(pass, lanes, &terms, gauge, cx.outbox(usual.least_flight));
         for (peak, time) in gauge.peaks.into_iter().zip([interval.min(through), through]) {
             if peak > 0 {
                 cx.set_time(time);
@@ -93,7 +108,7 @@ impl Switch {
     #[inline(never)]
     fn advance_alike(
         &mut self,
-        round: &mut Round,
+        pass: &mut Pass,
         lanes: &Lanes,
         terms: &Terms,
         gauge: &mut Gauge,
@@ -102,14 +117,15 @@ impl Switch {
         let Terms { through, limits, usual, full, network, .. } = *terms;
         let (length, flight) = (full.length.max(usual.ack.length).0, full.flight.max(usual.ack.flight));
         let (design, ports) = (&network.ethernet().switch, &mut self.ports[..]);
-        let alike = (|port: &Port| (port.link, port.far))(&ports[round.first_of(round.busy).index()]);
-        let mut ahead = (0..AHEAD).fold(round.busy, |outputs, _| outputs & outputs.wrapping_sub(1));
-        while round.busy != 0 {
+        let first = &ports[pass.first_of(pass.busy).index()];
+        let alike = (first.link, first.far);
+        let mut ahead = (0..AHEAD).fold(pass.busy, |outputs, _| outputs & outputs.wrapping_sub(1));
+        while pass.busy != 0 {
             if ahead != 0 {
-                self.queues.prefetch_next(round.first_of(ahead), ports);
+                self.queues.prefetch_next(pass.first_of(ahead), ports);
                 ahead &= ahead - 1;
             }
-            let (bit, id) = (round.busy & round.busy.wrapping_neg(), round.first_of(round.busy));
+            let (bit, id) = (pass.busy & pass.busy.wrapping_neg(), pass.first_of(pass.busy));
             let (port, frames @ [data, control]) = (&mut ports[id.index()], lanes.packets(id.index()));
             if (port.link, port.far) != alike {
                 break;
@@ -123,7 +139,11 @@ impl Switch {
                 return Some([0; 2]);
             }
             let (way, latest) = ((port.peer, port.peer_port.0), booked_until.saturating_add(flight));
-            let onward = Onward::new(port.parent(network), port.peer_port, network);
+            let parent = port.parent(network);
+            if parent.is_some_and(|parent| !outbox.reaches(parent.slices)) {
+                return Some([0; 2]);
+            }
+            let onward = Onward::new(parent, port.peer_port, network);
             if data.is_empty() && port.waiting == 0 {
                 let Some(batch) = outbox.batch(way, control.len(), latest) else { return Some([0; 2]) };
                 let mut link = Link { port, batch, onward };
@@ -132,7 +152,7 @@ impl Switch {
                 if booked < control.len() {
                     return Some([0, booked]);
                 }
-                round.busy ^= bit;
+                pass.busy ^= bit;
                 continue;
             }
             let class = if design.classes == 1 {
@@ -158,7 +178,7 @@ impl Switch {
             if taken[1] < control.len() {
                 return Some(taken);
             }
-            round.finish(bit, (link.port, queues), data.is_empty());
+            pass.finish(bit, (link.port, queues), data.is_empty());
         }
         None
     }

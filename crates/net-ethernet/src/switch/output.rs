@@ -61,6 +61,12 @@ impl Output<'_> {
         while let Some((time, port, header)) = take_first(&mut frames) {
             self.take(frame.refill((port, header)), time, cx);
         }
+        self.advance_to(through, cx);
+    }
+
+    /// The same with no packets.
+    #[inline(always)]
+    pub fn advance_to(mut self, through: Time, cx: &mut Context) {
         self.depart_through(through, cx);
         self.queues.iter_mut().for_each(Queue::release_spare);
     }

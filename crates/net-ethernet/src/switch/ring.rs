@@ -116,10 +116,12 @@ impl Ring {
     #[inline(always)]
     pub fn prefetch(&self) {
         let (start, mask) = (self.room.as_ptr(), self.room.len().wrapping_sub(1));
-        for number in [self.head, self.tail] {
-            let frame = start.wrapping_add(number as usize & mask);
-            [0, 64, 128, 192].into_iter().for_each(|offset| prefetch_at(frame.wrapping_byte_add(offset)));
-        }
+        let place_of = |number: u32| start.wrapping_add(number as usize & mask);
+        // Reads go frame by frame, since the room may wrap round.
+        (0..6).for_each(|nth| prefetch_at(place_of(self.head.wrapping_add(nth))));
+        [0, 64, 128]
+            .into_iter()
+            .for_each(|offset| prefetch_at(place_of(self.tail).wrapping_byte_add(offset)));
     }
 }
 

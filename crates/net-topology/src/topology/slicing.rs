@@ -35,6 +35,8 @@ pub struct Slice {
 pub struct Parent {
     pub router: RouterId,
     pub fork: Fork,
+    /// The lowest LP of its slices, and the highest.
+    pub slices: [LpId; 2],
     /// Where its children's slices begin in [`Slicing::targets`], and which of their outputs is its first.
     first_target: u32,
     first_output: u16,
@@ -120,6 +122,7 @@ impl Slicing {
                 .filter_map(|far| self.output_to(lp_of(far.router), far))
                 .unzip();
             assert!(outputs.iter().all(|&it| it == outputs[0]), "a tree's children are not wired alike");
+            let slices = [targets.iter().min(), targets.iter().max()].map(|lp| *lp.expect("it has children"));
             let first_target = *lists.entry(targets).or_insert_with_key(|targets| {
                 self.targets.extend(targets);
                 (self.targets.len() - targets.len()) as u32
@@ -128,6 +131,7 @@ impl Slicing {
             self.parents.push(Parent {
                 router,
                 fork,
+                slices,
                 first_target,
                 first_output: outputs[0].0,
                 mortal_ports: 0,

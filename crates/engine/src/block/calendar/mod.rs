@@ -358,10 +358,8 @@ impl<E: Event> Calendar<E> {
     #[inline]
     pub fn swap_room(&mut self, room: &mut Room<E>) {
         std::mem::swap(&mut self.sorting, &mut room.0);
-        if crate::exp(0) == 0 {
-            self.buckets.arrivals.swap_spare(&mut room.1.arrivals);
-            self.buckets.refunds.swap_spare(&mut room.1.refunds);
-        }
+        self.buckets.arrivals.swap_spare(&mut room.1.arrivals);
+        self.buckets.refunds.swap_spare(&mut room.1.refunds);
     }
 
     /// A key that is no later than the earliest event's. If that event's bucket begins at `least` or later, its start will do.
@@ -456,15 +454,23 @@ impl<E: Event> Calendar<E> {
     /// All the events, in no order.
     pub fn events(&self) -> Vec<Envelope<E>> {
         let mut all = Vec::with_capacity(self.len());
-        all.extend(self.current.iter().chain(self.outliers.values()));
+        self.copy_events(|_| true, &mut all);
+        all
+    }
+
+    /// Adds those whose LPs are `wanted` to a list.
+    #[inline(always)]
+    pub fn copy_events(&self, wanted: impl Fn(LpId) -> bool + Copy, all: &mut Vec<Envelope<E>>) {
+        all.extend(self.current.iter().chain(self.outliers.values()).filter(|it| wanted(it.to)));
         let buckets = &self.buckets;
         for (bucket, stage) in self.filed().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
             let (list, base) = (list_of(bucket, stage), self.start_of(bucket).time());
-            all.extend(buckets.events.pages(list).flatten());
-            all.extend(buckets.arrivals.pages(list).flatten().map(|arrival| arrival.widen(base)));
-            all.extend(buckets.refunds.pages(list).flatten().map(|refund| refund.widen(base)));
+            all.extend(buckets.events.pages(list).flatten().filter(|it| wanted(it.to)));
+            let arrivals = buckets.arrivals.pages(list).flatten().filter(|it| wanted(it.address().to()));
+            all.extend(arrivals.map(|arrival| arrival.widen(base)));
+            let refunds = buckets.refunds.pages(list).flatten().filter(|it| wanted(it.address().to()));
+            all.extend(refunds.map(|refund| refund.widen(base)));
         }
-        all
     }
 
     pub fn len(&self) -> usize {

@@ -111,7 +111,7 @@ impl Balancer {
     /// Tells it whether the model's LPs are [advanced](warpsim_model::Advance).
     #[inline]
     pub fn set_advancing(&mut self, is_advancing: bool) {
-        self.planner.is_advancing = is_advancing && crate::exp(1) == 0;
+        self.planner.is_advancing = is_advancing;
     }
 
     /// Whether the blocks are as they would be for one worker.

@@ -31,7 +31,8 @@ const PATIENCE: u64 = 8;
 const SHORT_ROUNDS: f64 = 1.1;
 /// The same in a cluster, where the network has a use for the cores that long rounds leave idle.
 const SHORT_ROUNDS_IN_A_CLUSTER: f64 = 2.0;
-/// A block is split into no more parts than this at once, since nothing tells where in it the load lies.
+/// A block is split into no more parts than this at once, since nothing tells where in it the load lies, unless its
+/// events alone would crowd more.
 const MOST_PARTS: f64 = 8.0;
 /// A plan that promises to save less than this share of the time may owe that to chance.
 const LEAST_GAIN: f64 = 0.02;
@@ -154,23 +155,12 @@ impl Planner {
             let seam = &mut self.seams[part.ends[0]];
             seam.kept_until =
                 self.clock + PATIENCE * (self.clock - *seam.first_cut.get_or_insert(self.clock));
-            if crate::exp(3) == 1 {
-                seam.kept_until = 0
-            }
-            if crate::exp(3) == 2 {
-                seam.kept_until = u64::MAX
-            }
         }
     }
 
     /// The weight of the events of a block that has this `cost` in a round.
     fn weight_of_events(&self, cost: f64) -> f64 {
-        if self.is_advancing {
-            (if crate::exp(2) > 0 { crate::exp(2) as f64 } else { ADVANCED_WEIGHT }) * cost
-                / EVENT_TIME as f64
-        } else {
-            0.0
-        }
+        if self.is_advancing { ADVANCED_WEIGHT * cost / EVENT_TIME as f64 } else { 0.0 }
     }
 
     /// A block's weight with that, as a multiple of the ideal.
@@ -193,9 +183,9 @@ impl Planner {
             let mut plan = Vec::with_capacity(parts.len());
             for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
                 let for_cache = self.size(&part).min(part.cost / least);
-                let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
-                let is_crowded = self.weight_of_events(part.cost) > self.block_weight;
-                let count = if rounds.are_even && part.task.is_some() && !is_crowded { 1 } else { count };
+                let crowding = (self.weight_of_events(part.cost) / self.block_weight).min(for_cache);
+                let count = for_cache.max(part.cost / grain).min(MOST_PARTS.max(crowding)).round() as u64;
+                let count = if rounds.are_even && part.task.is_some() && crowding <= 1.0 { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
             plan

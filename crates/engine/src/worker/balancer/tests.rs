@@ -85,6 +85,31 @@ fn a_hot_spot_is_followed_as_it_moves_and_the_blocks_that_it_leaves_are_merged()
 }
 
 #[test]
+fn a_hot_spot_that_keeps_coming_back_soon_finds_its_blocks_still_cut() {
+    let mut host = Host::new(96, GLOBAL);
+    let mut recuts_in = |cycles: usize| {
+        for first in [0, 1000, 2000].into_iter().cycle().take(3 * cycles) {
+            assert!(host.run(400, hot(first..first + 40)) < 1.2);
+        }
+        std::mem::take(&mut host.recuts)
+    };
+    assert!(recuts_in(3) >= 6);
+    assert_eq!(recuts_in(5), 0);
+}
+
+#[test]
+fn evenly_busy_blocks_are_cut_for_the_cache_only_if_their_lps_are_advanced() {
+    let blocks = |is_advancing| {
+        let mut host = Host::new(32, GLOBAL);
+        host.balancer.set_advancing(is_advancing);
+        host.run(200, |_| 2000);
+        host.balancer.parts.len()
+    };
+    assert_eq!(blocks(false), WORKERS);
+    assert!(blocks(true) >= 8 * WORKERS, "{} blocks", blocks(true));
+}
+
+#[test]
 fn a_hot_group_is_cut_for_as_long_as_shorter_rounds_pay() {
     let mut host = Host::new(192, LOCAL);
     assert!(host.run(100, hot(64..128)) < 1.2);
