@@ -38,6 +38,25 @@ On a busy machine, the tutorial's crate built in 87 s, and an edit of `swift.rs`
 9.9 to 11.1 core-seconds for `corvane-19k` on one worker, where `763513f2` took 10.0 to 10.5. The hot paths are generic or marked `#[inline]`, and Cargo's default still
 optimises across a crate's own units. An earlier trial that was 28% slower had 64 units and no LTO.
 
+## The second split
+
+`network` still had 34,500 lines, and most of its folders formed one circle, though its files formed none. Every device takes `&Network`, which holds every device's design, and `Model::conclude` needs all the figures.
+
+| option | verdict |
+| --- | --- |
+| Devices that are generic over their model, with `impl Model` on top | Not built. It changes nearly every signature of the hot paths. |
+| One crate for all but the two fabrics | Not built. It leaves the knot, at 20,000 lines. |
+| Designs below figures, figures below `impl Model for NetworkModel<F>`, and each fabric as an `F` above that | Chosen. Most files moved whole. |
+
+So a router's design lies in `net-design` and its state in `net-credit`. What a device adds to the figures at the end of a run moved to its own crate. The figures take plain numbers, and know no port.
+
+- Rust lets only a type's own crate implement `FromScenario` for it, and the build needs both fabrics. So the `Network` that programs see wraps that of `net-design`.
+- `Flow`, `Ack`, `Echo` and `Telemetry` may gain fields, so other crates can't write them out. They got hidden constructors.
+- `net-credit` depends on `net-ethernet`, since RoCE over credits uses the same NIC.
+- The plain NIC of credit fabrics and the one with a queue for each class stay two. They share their outbox, their send queue and their trait, and the first is a fifth of the main job's time.
+
+With 16 units against one, timed again on a quiet machine, the main job took 5.86 and 5.93 s, the HyperX 3.21 and 3.13, and `phold-remote` 1.42 and 1.33. So 16 stay.
+
 ## What was left
 
 - **`model/src/kernel` stays in `model`.** A handler's `Context` writes straight into the calendar's buckets, and the narrow forms of events are part of its signatures.
