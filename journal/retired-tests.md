@@ -44,3 +44,5 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `a_peer_that_is_connected_but_silent_is_unreachable` | **Weaker.** It covers only the opening of a link. A peer that falls silent later is found by its leader, which the suites of faults test. |
 | `keep-alives.toml` and `tiny_runs.rs` | They set `hello.send_all`, to keep their workloads. |
 | `a_kept_checkpoint_outlives_the_loss…` | It counted copies of pieces by the names of files, and failed when 32 or more were copied as a pack. It now asks each store for its list. Under load, 24 of 24 runs had such a pack, and passed. Checked independently. |
+| The pages of `the_guides_show_what_their_commands_print` | `mpi.md` and `in-network.md` have become parts of `jobs.md` and `collectives.md`, with the same commands and outputs. Three guides now show exact figures where they showed none. |
+| `the_tutorial_on_extending_quotes_its_crate` | The tutorial now quotes the trait `Control` too, so a quotation may also be from that one file. Every quotation must still be of compiled code. |

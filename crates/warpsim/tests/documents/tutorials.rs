@@ -9,9 +9,10 @@ fn flush_left(code: &str) -> String {
     Vec::from_iter(code.lines().map(str::trim)).join("\n").trim().to_owned()
 }
 
-/// A line `// …` stands for code that is left out.
-fn assert_quotes(tutorial: &str, folder: &str) {
-    let sources: String = [files(folder, "rs"), files(folder, "toml")].concat().iter().map(read).collect();
+/// A line `// …` stands for code that is left out. Besides its crate, a tutorial may quote the files of `traits`.
+fn assert_quotes(tutorial: &str, folder: &str, traits: &[&str]) {
+    let own = [files(folder, "rs"), files(folder, "toml")].concat();
+    let sources: String = own.iter().map(read).chain(traits.iter().map(read)).collect();
     let (sources, text) = (flush_left(&sources), read(tutorial));
     let blocks =
         text.split("```").filter_map(|block| block.strip_prefix("rust\n").or(block.strip_prefix("toml\n")));
@@ -24,12 +25,13 @@ fn assert_quotes(tutorial: &str, folder: &str) {
 
 #[test]
 fn the_model_tutorial_quotes_its_crate() {
-    assert_quotes("docs/tutorial-model.md", "examples/queue-lock");
+    assert_quotes("docs/tutorial-model.md", "examples/queue-lock", &[]);
 }
 
 #[test]
 fn the_tutorial_on_extending_quotes_its_crate() {
-    assert_quotes("docs/tutorial-extending.md", "examples/slim-fly");
+    let traits = ["crates/net-design/src/congestion/control.rs"];
+    assert_quotes("docs/tutorial-extending.md", "examples/slim-fly", &traits);
 }
 
 /// `scripts/test` checks that it compiles that way too.
