@@ -55,6 +55,11 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         "router.forwarding = 'cut-through'",
         "routing.kind = 'spray'",
         "links.latency.endpoint = '0ns'",
+        // A packet outlasts a call, at all switches or at some.
+        "links.bandwidth = '12Gbps'",
+        "links.bandwidth = { endpoint = '100Gbps', global = '12Gbps' }",
+        "links.bandwidth = '12Gbps'\nhello = { every = '9us', dead_after = 2 }\nfaults = [{ kind = 'link-down', at = '30us', random = 2 }]",
+        "servers = { endpoints = 4, rails = true }",
         "links.bandwidth = { endpoint = '100Gbps', global = '250Gbps' }",
         "hello = { every = '9us', dead_after = 2 }\nfaults = [{ kind = 'link-down', at = '30us', random = 2 }]",
         "traffic = [{ kind = 'shift', by = 16, size = '2400kB', messages = 1, arrivals = 'together' }]",
