@@ -65,11 +65,15 @@ impl Model for Pair {
 
 /// What the first LP's host makes of a frame, when GVT is zero.
 fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
+    receive_all([frame])
+}
+
+fn receive_all(frames: impl IntoIterator<Item = Vec<u8>>) -> Result<(), Malformed> {
     let (pool, mut peer) = (peer::pool(&Pair, 0, &Options::default()), Peer::default());
     let mut worker = Worker::new(&Pair, &pool, 0, None);
     peer.inbox.push_back(frame_of_report(&Report { floor: Key::ZERO, ..Report::EMPTY }));
     peer.run(&mut worker).unwrap();
-    peer.inbox.push_back(frame);
+    peer.inbox.extend(frames);
     peer.run(&mut worker).map_err(|error| match error {
         BadInput::Frame(malformed) => malformed,
         other => unreachable!("{other}"),
@@ -179,7 +183,10 @@ fn a_packet_in_the_past_or_at_the_end_of_time_is_refused() {
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
-    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(|_| 0)));
+    // Blocks read their mail once the peer has reported.
+    let frame = Peer::default().frame_of::<Flag>(&[Entry::AntiMessage(sound_event().map(|_| 0))]);
+    let report = frame_of_report(&Report { floor: Key::ZERO, ..Report::EMPTY });
+    assert_eq!(receive_all([frame, report]), Err(Malformed::Unmatched(sound_event().key)));
 }
 
 #[test]

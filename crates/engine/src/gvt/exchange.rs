@@ -42,6 +42,11 @@ impl Exchange {
         self.sent.is_some()
     }
 
+    /// The step whose reports it then waits for.
+    pub fn step(&self) -> Option<usize> {
+        self.sent.as_ref().map(|&(step, _)| step)
+    }
+
     /// The channels without whose reports the round can't go on.
     pub fn awaited(&self) -> impl Iterator<Item = usize> {
         let sources = self.sent.iter().flat_map(|&(step, _)| &self.sources[step]);

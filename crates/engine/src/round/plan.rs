@@ -46,6 +46,8 @@ pub(crate) struct RoundPlan {
     pub senders: Vec<(usize, Receivers)>,
     /// The reports that the links are to send, each with its step in the round between hosts.
     pub reports: Vec<(usize, Report)>,
+    /// The step whose reports the links are to wait for within this round, since the host has nothing else to do.
+    pub listens_for: Option<usize>,
     /// How many tasks there are, and which has each LP. They seldom change, so they are kept apart from the rest.
     pub tasks: usize,
     pub routes: Box<CachePadded<Routes>>,

@@ -111,6 +111,7 @@ impl<Control, Task, Output> Scheduler<Control, Task, Output> {
             is_solo: false,
             is_sparse: false,
             chosen: Vec::new(),
+            kept: Vec::new(),
             never_steals: false,
             state: State::Idle,
         }
@@ -170,6 +171,8 @@ pub(crate) struct Participant<'s, Control, Task, Output> {
     /// If that is a [sparse](Self::open_sparse) round: the tasks that are left.
     is_sparse: bool,
     chosen: Vec<usize>,
+    /// The tasks that it may resume.
+    kept: Vec<usize>,
     /// It holds only in full rounds, since no other is sure to have a worker for each queue.
     pub never_steals: bool,
     state: State,
@@ -323,6 +326,19 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         task.is_some()
     }
 
+    /// Takes up again a task that it has [kept](Self::keep).
+    pub fn resume(&mut self, task: usize) {
+        let State::Working { claimed, .. } = self.state else { panic!("it has no unfinished work") };
+        assert!(self.kept.contains(&task), "task {task} is not its own");
+        self.state = State::Working { claimed, task: Some(task) };
+    }
+
+    /// Lets it [resume](Self::resume) the task in hand, until it finishes.
+    pub fn keep(&mut self) {
+        let State::Working { task: Some(task), .. } = self.state else { panic!("it has no task in hand") };
+        self.kept.push(task);
+    }
+
     fn claim_chosen(&mut self) -> bool {
         let task = self.chosen.pop();
         (self.exhausted, self.state) = (self.scheduler.workers.len(), State::Working { claimed: 0, task });
@@ -380,6 +396,7 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         // SAFETY: the round can't close before this worker finishes.
         let (tasks, posted) = unsafe { (tasks.get(), self.own_output().get_mut()) };
         posted.summary = posted.output.summary();
+        self.kept.clear();
         let all = tasks.queued + if self.round.is_full() { workers.len() } else { 0 };
         let is_last = std::mem::take(&mut self.is_sparse)
             || finished.fetch_add(claimed, AcqRel) + claimed == all as u64;

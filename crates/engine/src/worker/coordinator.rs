@@ -71,8 +71,9 @@ pub(super) struct Coordinator {
     /// What that allows in this round of GVT.
     ahead: Ahead,
     long_windows: LongWindows,
-    /// The earliest event that came from another host in the last round.
+    /// The earliest event that came from another host in the last round, and the earliest that blocks put in the mail.
     imported: Key,
+    mailed: Key,
     /// The host's counts so far.
     counts: Report,
     pace: Pace,
@@ -125,6 +126,7 @@ impl Coordinator {
                 may_send_early: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
+                listens_for: None,
                 tasks,
                 routes: Box::new(routes.into()),
             },
@@ -152,6 +154,7 @@ impl Coordinator {
             ahead: Ahead::NONE,
             long_windows: LongWindows::new(options, host),
             imported: Key::MAX,
+            mailed: Key::MAX,
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
@@ -180,7 +183,7 @@ impl Coordinator {
             ..round
         };
         let mut host = Report { pace: self.measure_pace(&round, clock), ..host };
-        host.window = self.long_windows.note_round(&round, self.imported, &mut self.plan);
+        host.window = self.long_windows.note_round(&round, (self.imported, self.mailed), &mut self.plan);
         host.window.is_restless |= self.is_restless(host.gvt());
         if let Mode::LongWindow(window) = &self.plan.mode {
             (self.goal, host.last_real) = (window.end(), window.last_real);
@@ -191,7 +194,10 @@ impl Coordinator {
                 self.work += round.processed;
                 let is_busy =
                     self.ahead.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
-                let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy;
+                let is_one_round =
+                    self.plan.mode.long_window().is_some_and(|window| window.is_between_blocks);
+                let is_done =
+                    host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy || is_one_round;
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
                     // The report says how far the host has run.
@@ -222,14 +228,16 @@ impl Coordinator {
             self.long_windows.open(run.gvt(), self.stride.span(), &mut self.plan);
         }
         if let Mode::LongWindow(window) = &self.plan.mode {
-            let between_blocks = self.exchange.as_ref().map(|_| horizon(host.gvt(), self.balancer.lookahead));
-            self.plan.horizon = window.end().min(between_blocks.unwrap_or(Key::MAX));
+            let lookahead = if window.is_between_blocks { Time::MAX } else { self.balancer.lookahead };
+            self.plan.horizon = window.end().min(horizon(host.gvt(), lookahead));
         }
         self.plan.has_advanced = self.plan.horizon > before.0 || self.plan.verdict.is_some();
         self.plan.may_send_early = self.exchange.is_some()
             && self.plan.gvt_rounds >= self.anti_messages_gone
             && !self.is_in_window()
             && self.plan.verdict.is_none();
+        let is_at_rest = self.plan.mode.is_routine() && !self.plan.runs_ahead() && !self.plan.has_advanced;
+        self.plan.listens_for = self.exchange.as_ref().and_then(Exchange::step).filter(|_| is_at_rest);
 
         let has_changed = before != (self.plan.horizon, self.ahead.limit, self.plan.last_real);
         if self.exchange.is_none() {
@@ -294,7 +302,7 @@ impl Coordinator {
         }
         let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
-        (self.plan.mail_base, self.imported) = (self.plan.base, Key::MAX);
+        (self.plan.mail_base, self.imported, self.mailed) = (self.plan.base, Key::MAX, Key::MAX);
         for (worker, summary, output) in outputs.iter() {
             let own = if let Some(own) = summary.report() { own } else { output.report };
             report = report.merge(own);
@@ -307,6 +315,7 @@ impl Coordinator {
                     self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
                 }
                 self.imported = self.imported.min(output.first_imported);
+                self.mailed = self.mailed.min(output.first_mailed);
             } else if summary.has_mail {
                 let first = summary.first_mailed().map_or_else(|| output.first_mailed, Key::at);
                 report.window.note_crossing(self.plan.horizon, first);

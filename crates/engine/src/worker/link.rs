@@ -23,8 +23,8 @@ pub(super) struct Link {
     step: Option<usize>,
     /// Reports add up, so only a peer's first channel carries them. The others carry empty ones in their place.
     is_first: bool,
-    /// Whether the peer sends reports.
-    is_source: bool,
+    /// The step in which the peer sends reports, if it does.
+    source_step: Option<usize>,
     /// The next frame so far, and what has come of the peer's next.
     outgoing: Vec<u8>,
     incoming: Vec<u8>,
@@ -42,7 +42,7 @@ impl Link {
             channel,
             is_first: place == 0,
             step: grid.step_between(me, peer),
-            is_source: grid.step_between(peer, me).is_some(),
+            source_step: grid.step_between(peer, me),
             outgoing: Vec::new(),
             incoming: Vec::new(),
             reports: 0,
@@ -125,7 +125,7 @@ impl Link {
                 }
             }
             if !report.is_empty() {
-                let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
+                let report = postcard::from_bytes(report).ok().filter(|_| self.source_step.is_some());
                 inbound.output.received.push((self.channel, report.ok_or(Malformed::Framing)?));
                 self.reports += 1;
             }
@@ -135,6 +135,12 @@ impl Link {
             }
         }
         Ok(())
+    }
+
+    /// Its channel, if the round is to wait for a report that has yet to come by it.
+    pub fn awaited(&self, plan: &RoundPlan) -> Option<usize> {
+        let is_due = plan.listens_for.is_some() && plan.listens_for == self.source_step;
+        (is_due && self.reports <= plan.gvt_rounds).then_some(self.channel)
     }
 
     /// The next frame that may be read. Later ones are taken in all the same, so that the peer is never held up.

@@ -13,7 +13,7 @@
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
 //! | rounds that cover many lookaheads | `long_window`, while nothing crosses |
-//! | other hosts | `link`, and `export` for packets and credits |
+//! | other hosts | `link`, `export` for packets and credits, and `serving` for when a worker writes, reads and waits |
 
 mod balancer;
 mod choice;
@@ -23,6 +23,7 @@ mod link;
 mod long_window;
 mod pool;
 mod review;
+mod serving;
 mod sparse;
 mod stride;
 mod transport;
@@ -39,7 +40,6 @@ pub use crate::round::scheduler::Demand;
 use crate::round::scheduler::{Access, Closing, Participant};
 use coordinator::Coordinator;
 use export::Coders;
-use link::Inbound;
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
@@ -93,6 +93,10 @@ pub struct Worker<'p, M: Model> {
     wants_cut: bool,
     /// The peers that held up GVT when it last closed a round.
     awaited: Vec<usize>,
+    /// The links that it has sent by in this round: the tasks of those that it has yet to read, and the task and the channel
+    /// of those that it has read, but that still wait for a report.
+    unread: Vec<usize>,
+    listening: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,7 +139,8 @@ pub enum Step<S> {
     /// It closed the round, and has the report of the whole run if that has just been computed. Its next
     /// step opens another, so until then the whole host stands still.
     Closed(Option<Report>),
-    /// Nothing: the host has no work until it [has the frames](Worker::has_awaited_frames) that it waits for.
+    /// Nothing, until it [has the frames](Worker::has_awaited_frames) that it waits for. Either it [listens](Worker::listened_to)
+    /// within a round, or it has closed one, and the whole host has no work.
     AwaitsFrames,
     /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
@@ -195,6 +200,8 @@ impl<'p, M: Model> Worker<'p, M> {
             waited: Duration::ZERO,
             wants_cut: false,
             awaited: Vec::new(),
+            unread: Vec::new(),
+            listening: Vec::new(),
         }
     }
 
@@ -241,10 +248,15 @@ impl<'p, M: Model> Worker<'p, M> {
                         return Ok(Step::Worked(Work::Messaging));
                     }
                 }
-                Phase::Reporting => match self.send_early(self.pool.setup.tuning.least_lanes, transport) {
-                    true => return Ok(Step::Worked(Work::Messaging)),
-                    false => return self.report(),
-                },
+                Phase::Reporting => {
+                    if self.serve_links(transport)? {
+                        return Ok(Step::Worked(Work::Messaging));
+                    } else if self.listening.is_empty() {
+                        return self.report();
+                    }
+                    self.phase = Phase::Claiming;
+                    return Ok(Step::AwaitsFrames);
+                }
                 Phase::Opening(None) if !self.has_awaited_frames(transport) => return Ok(Step::AwaitsFrames),
                 Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
@@ -282,12 +294,8 @@ impl<'p, M: Model> Worker<'p, M> {
                 output.report.frame_bytes +=
                     link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
                         as u64;
-                let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
-                let inbound = Inbound { model, link_task: *task, plan, tuning: &pool.setup.tuning, output };
-                link.import(inbound, &mut self.coders, transport)?;
-                output.first_imported = output.report.floor;
-                output.report.floor = floor.min(output.first_imported);
-                worker.work += pool.setup.tuning.least_step;
+                self.unread.push(*task);
+                self.participant.keep();
                 return Ok((Work::Messaging, None));
             }
         };
@@ -383,15 +391,6 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
-    /// Says whether it had at `least` so many bytes for any link.
-    fn send_early(&mut self, least: usize, transport: &mut impl Transport) -> bool {
-        let access = self.participant.access().filter(|it| it.control.plan.may_send_early);
-        let Some(Access { control: Coordinator { plan, .. }, output, .. }) = access else { return false };
-        let bytes = self.coders.send_early(output.mail.boxes(&plan.routes), (plan, least), transport);
-        output.report.frame_bytes += bytes as u64;
-        bytes > 0
-    }
-
     /// Its part of what a full round has brought about, now that it has run its tasks.
     fn outcome(&mut self) -> Option<Outcome<M::Statistics>> {
         let ledger = &mut self.workspace.ledger;
@@ -485,12 +484,6 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         self.phase = Phase::Claiming;
         Step::Opened(demand)
-    }
-
-    /// Whether every peer that holds up GVT has sent something. Reading frames one by one as they come would
-    /// only take more rounds.
-    pub fn has_awaited_frames(&self, transport: &impl Transport) -> bool {
-        self.awaited.iter().all(|&peer| transport.has_input(peer))
     }
 
     /// Whether a round has opened since it was last [idle](Step::Idle).

@@ -48,6 +48,8 @@ pub enum Situation {
     FullRoundAfterSolo,
     /// A host stood still until a frame came.
     ParkedRound,
+    /// A worker kept a round open until a report came.
+    Listening,
     /// A link had only a part of a frame at the end of its turn.
     PartialFrame,
     /// A handler read a port whose later credits had been counted early.

@@ -119,8 +119,13 @@ impl<'m> Host<'m> {
                 .into_iter()
                 .for_each(|run| progress.note_gvt(run.gvt(), run.finished)),
             Step::AwaitsFrames => {
-                self.workers[me].worker.note_wait(Duration::from_millis(1));
-                self.reach(Situation::ParkedRound, true);
+                let Process { worker, state, .. } = &mut self.workers[me];
+                worker.note_wait(Duration::from_millis(1));
+                let is_listening = worker.listened_to().next().is_some();
+                if is_listening {
+                    *state = State::Awake { may_steal: random.chance(self.timing.eagerness) };
+                }
+                self.reach(if is_listening { Situation::Listening } else { Situation::ParkedRound }, true);
             }
             Step::Opened(demand) => self.open_round(me, demand, random),
             Step::Overloaded(waiting) => {

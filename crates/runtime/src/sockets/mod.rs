@@ -27,6 +27,8 @@ const LEAST_ROOM: usize = 4 << 10;
 /// A worker that waits looks again after this long. With a link that is closed, it only waits for the epoch to end.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const WAIT_IF_CLOSED: Duration = Duration::from_millis(10);
+/// One that listens to a few channels does so after this long at first.
+const FIRST_LOOK: Duration = Duration::from_millis(2);
 
 /// One epoch's use of a connection that keeps its bytes in order.
 pub struct ChannelSocket {
@@ -134,18 +136,25 @@ impl Sockets {
         }
     }
 
-    /// Sleeps until some socket can go on, and then reads or writes it. So no peer is held up by a host that waits.
-    fn wait(&self) {
-        let interest = |socket: &Socket| match socket.outgoing.lock().backlog.is_empty() {
-            true => PollFlags::IN | PollFlags::RDHUP,
-            false => PollFlags::IN | PollFlags::RDHUP | PollFlags::OUT,
-        };
-        let mut polled = Vec::from_iter(self.sockets.iter().map(|it| PollFd::new(&it.file, interest(it))));
-        _ = poll(&mut polled, Timespec::try_from(LONGEST_WAIT).ok().as_ref());
+    /// Sleeps for `longest` at most, until a backlog can be written or one of the channels that are `heeded` can be read, and
+    /// then does that.
+    fn wait(&self, is_heeded: impl Fn(usize) -> bool, longest: Duration) {
+        let has_backlog =
+            |socket: &Socket| self.backed_up.load(Relaxed) > 0 && !socket.outgoing.lock().backlog.is_empty();
+        let (mut sockets, mut polled) = (Vec::new(), Vec::new());
+        for (socket, &channel) in self.sockets.iter().zip(&self.channels) {
+            let mut interest = PollFlags::empty();
+            interest.set(PollFlags::IN | PollFlags::RDHUP, is_heeded(channel));
+            interest.set(PollFlags::OUT, has_backlog(socket));
+            if !interest.is_empty() {
+                sockets.push(socket);
+                polled.push(PollFd::new(&socket.file, interest));
+            }
+        }
+        _ = poll(&mut polled, Timespec::try_from(longest).ok().as_ref());
         self.flush();
         let mut has_read = false;
-        for (socket, _) in
-            self.sockets.iter().zip(&polled).filter(|(_, it)| it.revents().contains(PollFlags::IN))
+        for (socket, _) in sockets.iter().zip(&polled).filter(|(_, it)| it.revents().contains(PollFlags::IN))
         {
             has_read |= socket.incoming.lock().read(&socket.file);
         }
@@ -195,10 +204,24 @@ impl<'a> WorkerTransport<'a> {
         Self { sockets, region, worker, room: Vec::new() }
     }
 
-    /// Sleeps until the network has news. It counts as asleep, or a slow network would make its host look short of cores.
+    /// Sleeps until the network has news. It reads every socket, so no peer is held up by a host that waits.
     pub fn wait(&self) {
+        self.sleep(|_| true, LONGEST_WAIT);
+    }
+
+    /// The same for a worker that has listened to these `channels` for so long, while others see to the rest. One of those may
+    /// leave a backlog meanwhile, so it soon looks again.
+    pub fn listen(&self, channels: impl Iterator<Item = usize> + Clone, so_far: Duration) {
+        self.sleep(
+            |channel| channels.clone().any(|it| it == channel),
+            so_far.clamp(FIRST_LOOK, LONGEST_WAIT),
+        );
+    }
+
+    /// It counts as asleep, or a slow network would make its host look short of cores.
+    fn sleep(&self, is_heeded: impl Fn(usize) -> bool, longest: Duration) {
         self.region.futex(self.worker).sleep(Sleep::Deep, Duration::ZERO, || {
-            self.sockets.wait();
+            self.sockets.wait(is_heeded, longest);
             true
         });
     }

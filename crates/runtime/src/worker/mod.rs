@@ -42,6 +42,9 @@ const LEAST_PACKED_CELLS: usize = 1 << 16;
 /// zones, whose free room a block can't use while it speculates.
 const ROOMY: Bytes = Bytes(6 << 20);
 
+/// Each worker takes a fault for every page that it first touches, whoever owns it. With so many, huge pages pay in any run.
+const MANY_SEATS: usize = 8;
+
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 
@@ -81,7 +84,7 @@ impl Template {
         let lp_bytes = plan.lps().iter().map(|lps| lps.len()).sum::<usize>() * size_of::<M::Lp>();
         let pages = match is_roomy {
             false => Pages::Small,
-            true if lp_bytes >= seats * GRANULE / 2 => Pages::Huge,
+            true if lp_bytes >= seats * GRANULE / 2 || seats >= MANY_SEATS => Pages::Huge,
             true => Pages::HugeOnceFull,
         };
         let heap = SharedHeap::create(seats + 1, AddressSpace::All, pages)?;
@@ -135,6 +138,7 @@ impl Template {
                     stopwatch: Stopwatch::start(),
                     time: TimeBreakdown::default(),
                     cpu: Duration::ZERO,
+                    listened: Duration::ZERO,
                     cuts: 0,
                     timeline: timeline.as_ref(),
                     steps: timeline.as_ref().map(|timeline| Steps::new(timeline, me)),
@@ -180,6 +184,8 @@ struct Seat<'a, M: Model> {
     time: TimeBreakdown,
     /// The processor time of the shifts that are over.
     cpu: Duration,
+    /// How long it has listened for reports in this round.
+    listened: Duration,
     /// How many checkpoints it has sent its part of.
     cuts: u64,
     timeline: Option<&'a Timeline>,
@@ -217,15 +223,18 @@ impl<M: Model> Seat<'_, M> {
                 }
                 Step::Idle => may_steal = self.wait_for_work()?,
                 Step::Closed(run) => {
+                    if let listened @ 1.. = std::mem::take(&mut self.listened).as_nanos() as u64 {
+                        self.region.awaited_nanoseconds().fetch_add(listened, Relaxed);
+                    }
                     self.delay_messages();
                     run.map_or(Ok(()), |run| self.after_gvt(&run))?;
                 }
+                Step::AwaitsFrames if self.worker.listened_to().next().is_some() => may_steal = self.listen(),
                 Step::AwaitsFrames => {
                     self.time.gvt += self.stopwatch.lap();
                     let Self { worker, transport, waiter, stopwatch, .. } = self;
-                    waiter.wait_for_frames(stopwatch.last(), transport, || {
-                        worker.has_awaited_frames(transport)
-                    });
+                    let is_ready = || worker.has_awaited_frames(transport);
+                    waiter.wait_for_frames(stopwatch.last(), transport, is_ready, || transport.wait());
                     self.region
                         .awaited_nanoseconds()
                         .fetch_add(self.record_wait().as_nanos() as u64, Relaxed);
@@ -314,8 +323,24 @@ impl<M: Model> Seat<'_, M> {
         waited
     }
 
+    /// Waits until something may have come for one of the links that this worker has run. Returns whether it is to steal.
+    fn listen(&mut self) -> bool {
+        self.time.gvt += self.stopwatch.lap();
+        let Self { worker, transport, waiter, stopwatch, listened, .. } = self;
+        let is_ready = || worker.has_awaited_frames(transport);
+        let may_steal = worker.could_steal() && !waiter.wait_before_stealing(stopwatch.last(), is_ready);
+        if !worker.could_steal() {
+            let sleep = || transport.listen(worker.listened_to(), *listened);
+            waiter.wait_for_frames(stopwatch.last() - *listened, transport, is_ready, sleep);
+        }
+        let waited = self.record_wait();
+        self.listened += waited;
+        may_steal
+    }
+
     /// Waits until there may be a task for this worker. Returns whether it is to steal.
     fn wait_for_work(&mut self) -> io::Result<bool> {
+        self.listened = Duration::ZERO;
         self.time.gvt += self.stopwatch.lap();
         let now = self.stopwatch.last();
         self.send_stats_if_due()?;

@@ -20,10 +20,10 @@ use warpsim_engine::partition::HostPlan;
 use crate::shared::{Region, Sleep};
 use crate::sockets::WorkerTransport;
 
-/// How long workers with cores of their own spin. On a lone host, a longer wait means that one of them has
-/// stalled; in a cluster, that they are waiting for the network, which needs the cores.
+/// How long workers with cores of their own spin. A longer wait means that some worker has stalled, or that another host
+/// has far more to do.
 const SPIN_ALONE: Duration = Duration::from_millis(5);
-const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
+const SPIN_IN_A_CLUSTER: Duration = Duration::from_millis(2);
 /// A slow network's waits outlast any spin, which would only take a fifth more of the processors that VMs compete for.
 const SPIN_ON_A_SLOW_NETWORK: Duration = STEAL_AFTER;
 /// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
@@ -179,6 +179,7 @@ impl<'r> Waiter<'r> {
         now: Instant,
         transport: &WorkerTransport,
         is_ready: impl Fn() -> bool,
+        sleep: impl FnOnce(),
     ) {
         let is_crowded = self.region.crowded_workers().load(Relaxed) > 0;
         let flush_and_look = || {
@@ -187,7 +188,7 @@ impl<'r> Waiter<'r> {
         };
         if is_crowded || !spin(now, self.spin, flush_and_look) {
             let start = Instant::now();
-            transport.wait();
+            sleep();
             self.slept += start.elapsed();
         }
     }

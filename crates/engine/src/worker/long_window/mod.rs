@@ -8,6 +8,9 @@
 //! - Otherwise it is *undone* everywhere: blocks are loaded again, and all mail is dropped. That GVT is then a *proven*
 //!   horizon, up to which the next round runs as safe events.
 //!
+//! Within a window between hosts, a host's blocks keep in step by plain rounds. But where they would not have had to in the last
+//! window, a host on a fast network bets on that too, and has them all run the next in one round.
+//!
 //! So no window needs an anti-message. One opens only when the whole run is *at rest*: nobody has speculation left, or
 //! will send anything more before the next GVT. All hosts see the same reports, and so agree on every window.
 
@@ -35,6 +38,11 @@ const LONG_SPELL: u64 = 32;
 pub(super) struct LongWindows {
     is_allowed: bool,
     has_peers: bool,
+    /// Whether the host may bet that its own blocks don't affect each other, though it has peers, and whether it now does.
+    may_bet_on_blocks: bool,
+    bets_on_blocks: bool,
+    /// The earliest event that those have mailed since the last GVT.
+    mailed: Key,
     length: Length,
     payoff: Payoff,
     /// For how many plain rounds of GVT nothing has crossed at short notice, and how many it takes for a window to open.
@@ -54,6 +62,10 @@ impl LongWindows {
         Self {
             is_allowed: options.optimism == Optimism::Auto,
             has_peers,
+            // On a slow network, a bet that is lost costs more in exchanges than many that are won save.
+            may_bet_on_blocks: !options.tuning.compresses,
+            bets_on_blocks: !has_peers,
+            mailed: Key::MAX,
             length: Length::default(),
             payoff: Payoff::new(&options.tuning, has_peers, (EVENTS_PER_LP * lps_each) as u64),
             quiet: 0,
@@ -81,12 +93,18 @@ impl LongWindows {
         if self.proven > gvt { self.proven.time() - gvt.time() + Time(1) } else { Time::ZERO }
     }
 
-    /// Takes the report of one of the host's own rounds, which had this `plan`, and in which the earliest event that came
-    /// from another host was `imported`. Returns the host's part in the round of GVT so far.
-    pub fn note_round(&mut self, round: &Report, imported: Key, plan: &mut RoundPlan) -> WindowReport {
+    /// Takes the report of one of the host's own rounds, which had this `plan`, and the earliest events that it `imported`
+    /// from other hosts and `mailed`. Returns the host's part in the round of GVT so far.
+    pub fn note_round(
+        &mut self,
+        round: &Report,
+        (imported, mailed): (Key, Key),
+        plan: &mut RoundPlan,
+    ) -> WindowReport {
         let before = self.own;
         self.own = WindowReport { is_restless: round.window.is_restless, ..before.merge(round.window) };
-        if self.has_peers {
+        self.mailed = self.mailed.min(mailed);
+        if self.has_peers && !plan.mode.long_window().is_some_and(|window| window.is_between_blocks) {
             self.own.note_crossing(plan.horizon, round.exported);
             self.own.rounds = before.rounds + u64::from(round.processed > 0);
             self.own.work = before.work + round.window.work;
@@ -105,6 +123,7 @@ impl LongWindows {
     pub fn close(&mut self, run: &Report, start: Key, span: Time, plan: &mut RoundPlan) -> Option<Verdict> {
         let events = run.processed.wrapping_sub(std::mem::replace(&mut self.processed, run.processed));
         let is_quiet = run.window.notice.0 >= span.0.saturating_mul(LONG_NOTICE);
+        let were_apart = std::mem::replace(&mut self.mailed, Key::MAX) >= self.own.front;
         (self.own, self.quiet) = (WindowReport::EMPTY, if is_quiet { self.quiet + 1 } else { 0 });
         let Mode::LongWindow(window) = &plan.mode else {
             self.payoff.note_plain_round(run, events, self.quiet >= LONG_SPELL);
@@ -116,6 +135,8 @@ impl LongWindows {
             self.proven = run.gvt();
             plan.senders.clear();
         }
+        self.bets_on_blocks =
+            !self.has_peers || self.may_bet_on_blocks && were_apart && verdict == Verdict::Keep;
         let covered = run.gvt().min(run.window.front).time().saturating_sub(start.time());
         let rounds = run.window.rounds.min(covered.0.div_ceil(span.0.max(1)));
         self.quiet += if is_quiet { rounds } else { 0 };
@@ -128,7 +149,8 @@ impl LongWindows {
     pub fn open(&self, gvt: Key, span: Time, plan: &mut RoundPlan) {
         let end = gvt.time().saturating_add(self.length.of(span)).min(plan.barrier.time());
         if end > gvt.time().saturating_add(span) && gvt >= self.proven {
-            plan.mode = Mode::LongWindow(OpenWindow::new(plan.horizon, end, plan.last_real, !self.has_peers));
+            plan.mode =
+                Mode::LongWindow(OpenWindow::new(plan.horizon, end, plan.last_real, self.bets_on_blocks));
         }
     }
 }
