@@ -93,9 +93,7 @@ pub struct Worker<'p, M: Model> {
     wants_cut: bool,
     /// The peers that held up GVT when it last closed a round.
     awaited: Vec<usize>,
-    /// The links that it has sent by in this round: the tasks of those that it has yet to read, and the task and the channel
-    /// of those that it has read, but that still wait for a report.
-    unread: Vec<usize>,
+    /// The task and the channel of each link that it has run in this round, and that still waits for a report.
     listening: Vec<(usize, usize)>,
 }
 
@@ -200,7 +198,6 @@ impl<'p, M: Model> Worker<'p, M> {
             waited: Duration::ZERO,
             wants_cut: false,
             awaited: Vec::new(),
-            unread: Vec::new(),
             listening: Vec::new(),
         }
     }
@@ -294,8 +291,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 output.report.frame_bytes +=
                     link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
                         as u64;
-                self.unread.push(*task);
                 self.participant.keep();
+                self.read_link(transport)?;
+                self.workspace.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
         };

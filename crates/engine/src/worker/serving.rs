@@ -1,9 +1,9 @@
 //! When a worker writes to other hosts, reads from them, and waits for them.
 //!
-//! A link is first in its queue, and sends at once. It is read only when its worker has run out of tasks, which fills the
-//! time until the round's last block has run. Once the host has reported, and has nothing to run ahead, the worker then
-//! *listens*: it goes on reading until the peer's report has come. So an exchange takes one round, however the frames
-//! trickle in, and all of a host's cores share it. See journal/listening.md.
+//! A link is first in its queue: it sends its mail and the host's report, and reads what has come. Once the host has reported,
+//! and has nothing to run ahead, the link's worker *listens* when it has no task left: it keeps the round open, and goes on
+//! reading until the peer's report has come. So an exchange takes one round however the frames trickle in, and all of a
+//! host's cores share it. See journal/listening.md.
 
 use warpsim_model::Model;
 
@@ -21,7 +21,7 @@ impl<M: Model> Worker<'_, M> {
         if self.pool.links.is_empty() {
             return Ok(false);
         }
-        Ok(self.send_early(self.pool.setup.tuning.least_lanes, transport) || self.read_a_link(transport)?)
+        Ok(self.send_early(self.pool.setup.tuning.least_lanes, transport) || self.listen(transport)?)
     }
 
     /// Says whether it had at `least` so many bytes for any link.
@@ -33,17 +33,21 @@ impl<M: Model> Worker<'_, M> {
         bytes > 0
     }
 
-    /// Reads a link that it has not read in this round, or else one that it listens to and that has news. Says whether it did.
-    pub(super) fn read_a_link(&mut self, transport: &mut impl Transport) -> Result<bool, Malformed> {
-        let with_news = || {
-            let place = self.listening.iter().position(|&(_, channel)| transport.has_input(channel))?;
-            Some(self.listening.swap_remove(place).0)
+    /// Reads one of the links that it listens to, if any has news. Says whether it did.
+    fn listen(&mut self, transport: &mut impl Transport) -> Result<bool, Malformed> {
+        let Some(place) = self.listened_to().position(|channel| transport.has_input(channel)) else {
+            return Ok(false);
         };
-        let Some(link_task) = self.unread.pop().or_else(with_news) else { return Ok(false) };
-        self.participant.resume(link_task);
-        let Some(Access { control, task: Some(Task::Link(_, link)), output, .. }) = self.participant.access()
+        self.participant.resume(self.listening.swap_remove(place).0);
+        self.read_link(transport).map(|()| true)
+    }
+
+    /// Reads what has come by the link in hand, which it must have kept.
+    pub(super) fn read_link(&mut self, transport: &mut impl Transport) -> Result<(), Malformed> {
+        let Some(Access { control, task: Some(&mut Task::Link(link_task, ref mut link)), output, .. }) =
+            self.participant.access()
         else {
-            unreachable!("it has kept a link")
+            unreachable!("it has a link in hand")
         };
         let (model, plan, tuning) = (self.model, &control.plan, &self.pool.setup.tuning);
         let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
@@ -51,7 +55,7 @@ impl<M: Model> Worker<'_, M> {
         output.first_imported = output.report.floor;
         output.report.floor = floor.min(output.first_imported);
         self.listening.extend(link.awaited(plan).map(|channel| (link_task, channel)));
-        Ok(true)
+        Ok(())
     }
 
     /// Whether anything has come by a channel that it listens to. Between rounds, every peer that holds up GVT must have sent
