@@ -12,8 +12,10 @@ use warpsim_catalog::Owners;
 /// that a cube.
 const MOST_DIRECT: usize = 64;
 const MOST_IN_A_SQUARE: usize = 256;
-/// With this many events in a round for each pair of hosts, relaying their bytes costs more than it saves in frames.
+/// With this many events in a round for each pair of hosts, relaying their bytes costs a worker more than it saves in frames.
 const WORTH_A_FRAME: f64 = 1000.0;
+/// A host's workers share its frames, but gain as much as so many at most, since they share one network card too.
+const MOST_SENDERS: usize = 4;
 /// The most channels between two hosts.
 const MOST_CHANNELS: usize = 8;
 
@@ -31,6 +33,11 @@ pub struct Grid {
     channels: usize,
 }
 
+/// How many frames a host with so many `workers` handles in the time of one.
+pub(crate) fn senders(workers: usize) -> f64 {
+    workers.clamp(1, MOST_SENDERS) as f64
+}
+
 impl Grid {
     /// The grid for this many hosts.
     pub fn new(hosts: usize) -> Self {
@@ -40,9 +47,9 @@ impl Grid {
         )
     }
 
-    /// The grid for this many hosts, if a round has about this many `events`.
-    pub fn for_load(hosts: usize, events: f64) -> Self {
-        if events >= WORTH_A_FRAME * (hosts * hosts) as f64 {
+    /// The grid for this many hosts with so many `workers` each, if a round has about this many `events`.
+    pub fn for_load(hosts: usize, workers: usize, events: f64) -> Self {
+        if events * senders(workers) >= WORTH_A_FRAME * (hosts * hosts) as f64 {
             Self::with_dimensions(hosts, 1)
         } else {
             Self::new(hosts)
@@ -186,7 +193,8 @@ mod tests {
 
     #[test]
     fn nothing_is_relayed_where_each_pair_of_hosts_has_a_large_frame_to_exchange() {
-        assert_eq!([4e6, 40e6].map(|events| Grid::for_load(100, events).steps()), [2, 1]);
+        assert_eq!([4e6, 40e6].map(|events| Grid::for_load(100, 1, events).steps()), [2, 1]);
+        assert_eq!([0.4e6, 4e6].map(|events| Grid::for_load(100, 8, events).steps()), [2, 1]);
     }
 
     #[test]

@@ -223,7 +223,11 @@ impl Partition {
         let near = near.filter(|&near| lps.len() < 2 || near < far);
         // With infinite lookahead the whole run would be one round, with no checkpoint inside it.
         let finite = |lookahead| if lookahead == Time::MAX { self.seams.longest_finite() } else { lookahead };
-        let (near, far) = (finite(near.unwrap_or(far)), finite(far));
+        let (near, far) = match (self.shape.hosts(), longest()) {
+            // A model of one segment has nothing to wait for, and the stride keeps its rounds short.
+            (1, None) => (Time::MAX, Time::MAX),
+            _ => (finite(near.unwrap_or(far)), finite(far)),
+        };
         let is_ample = seams.weight[mine.end] / (workers.len() as u64 - 1) / AMPLE_BLOCKS >= block_weight;
         let is_flat = interior(&mine).all(|seam| seams.lookahead[seam] == near);
         let block_weight = block_weight << u8::from(self.shape.hosts() == 1 && is_ample && is_flat);
@@ -255,7 +259,7 @@ impl HostPlan {
     /// Who talks to whom, and by how many channels.
     pub fn grid(&self) -> Grid {
         let (grid, is_dealt) = (
-            Grid::for_load(self.host_count(), self.events_in_a_round),
+            Grid::for_load(self.host_count(), self.fewest_workers, self.events_in_a_round),
             self.owners.iter().count() > self.host_count(),
         );
         if is_dealt { grid.for_workers(self.fewest_workers) } else { grid }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use warpsim_model::{Segment, Time};
 
 use crate::Grid;
+use crate::grid::senders;
 
 /// Each step of an exchange waits anew for the slowest host, and takes this many round trips.
 const STEP: f64 = 3.0;
-/// The cost, in round trips, of exchanging a frame with one peer, and of sending one event.
+/// The cost, in round trips, of one worker exchanging a frame with one peer, and of sending one event.
 const FRAME: f64 = 0.1;
 const EVENT: f64 = 1.2e-5;
 /// About how long a worker takes over an event, before that has been measured.
@@ -21,11 +22,12 @@ const BETWEEN_VMS: Duration = Duration::from_micros(1400);
 /// The events in a round for each unit of weight, which is assumed if a model can't say how many events it has.
 const EVENTS_BY_WEIGHT: f64 = 1.0;
 
-/// How many round trips of the network it takes `hosts` hosts to exchange the frames of a round with `events` events.
-pub fn round_trips_in_a_round(events: f64, hosts: usize) -> f64 {
-    let (grid, share) = (Grid::for_load(hosts, events), 1.0 / hosts as f64);
+/// How many round trips of the network it takes `hosts` hosts, with so many `workers` each, to exchange the frames of a
+/// round with `events` events.
+pub fn round_trips_in_a_round(events: f64, hosts: usize, workers: usize) -> f64 {
+    let (grid, share) = (Grid::for_load(hosts, workers, events), 1.0 / hosts as f64);
     let step = if hosts == 1 { 0.0 } else { STEP + EVENT * events * share * (1.0 - share) };
-    step * grid.steps() as f64 + FRAME * grid.most_peers() as f64
+    step * grid.steps() as f64 + FRAME * grid.most_peers() as f64 / senders(workers)
 }
 
 /// What a model's rounds are expected to hold.
@@ -67,7 +69,7 @@ impl Scaling {
     pub fn useful_hosts(&self, hosts: usize, workers: usize, round_trip: Duration) -> usize {
         let round = |&hosts: &usize| {
             EVENT_TIME.as_secs_f64() * self.events_in_a_round / (hosts * workers) as f64
-                + round_trip.as_secs_f64() * round_trips_in_a_round(self.events_in_a_round, hosts)
+                + round_trip.as_secs_f64() * round_trips_in_a_round(self.events_in_a_round, hosts, workers)
         };
         let most = self.pieces.min(hosts);
         let best = (1..=most).min_by(|a, b| round(a).total_cmp(&round(b)));
@@ -88,7 +90,7 @@ mod tests {
     #[test]
     fn more_events_in_a_round_can_use_more_hosts() {
         assert_eq!(hosts(9, 20_000, BETWEEN_VMS), 1);
-        assert!((20..=32).contains(&hosts(460, 4_000_000, BETWEEN_VMS)));
+        assert!((44..=56).contains(&hosts(460, 4_000_000, BETWEEN_VMS)));
         assert!(hosts(1184, 40_000_000, BETWEEN_VMS) >= 80);
     }
 
