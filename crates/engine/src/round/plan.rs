@@ -35,8 +35,6 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// The work in a round after which a worker calls for the help of those that are off duty, if there are any.
-    pub overload: usize,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or

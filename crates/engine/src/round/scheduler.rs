@@ -459,11 +459,6 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
         self.is_new_round() && self.scheduler.open_round().is_full()
     }
 
-    /// Whether it has the open round to itself.
-    pub fn is_solo(&self) -> bool {
-        self.is_solo
-    }
-
     /// Whether its last claim was from another worker's queue, in a round that is not a solo one.
     pub fn is_stealing(&self) -> bool {
         self.exhausted > 0 && !self.is_solo
@@ -473,15 +468,6 @@ impl<Control, Task, Output: WorkerOutput> Participant<'_, Control, Task, Output>
     #[inline]
     pub fn has_queue(&self, worker: usize) -> bool {
         self.scheduler.workers[worker].queue_length.load(Relaxed) > 0
-    }
-
-    /// How many tasks nobody has claimed yet, in a round in which it has unfinished work.
-    pub fn unclaimed(&self) -> usize {
-        let first = self.round.first_claim();
-        let left = |slot: &WorkerSlot<Output>| {
-            slot.queue_length.load(Relaxed).saturating_sub(slot.claims.load(Relaxed).saturating_sub(first))
-        };
-        self.scheduler.workers.iter().map(left).sum::<u64>() as usize
     }
 
     /// Whether it has yet to look into others' queues in the round that it last saw.

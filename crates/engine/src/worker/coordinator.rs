@@ -121,7 +121,6 @@ impl Coordinator {
                 bucket_length: Time::ZERO,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
-                overload: usize::MAX,
                 gvt_rounds: 0,
                 may_send_early: false,
                 senders: Vec::new(),

@@ -83,10 +83,6 @@ pub struct Worker<'p, M: Model> {
     pause_at: usize,
     /// How much it will have done when its solo round is to be shared after all.
     share_at: usize,
-    /// How much it had done when it last had no task.
-    round_began: usize,
-    /// Whether it has looked for helpers since.
-    has_called: bool,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -142,8 +138,6 @@ pub enum Step<S> {
     AwaitsFrames,
     /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
-    /// It has far more to do than usual, and so many tasks wait. As many workers that are off duty should be woken.
-    Overloaded(usize),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
 }
@@ -192,8 +186,6 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_timed_from: None,
             pause_at: 0,
             share_at: usize::MAX,
-            round_began: 0,
-            has_called: false,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -224,9 +216,6 @@ impl<'p, M: Model> Worker<'p, M> {
                     return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
-                    if let Some(waiting) = self.overload() {
-                        return Ok(Step::Overloaded(waiting));
-                    }
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
                     // A panic in `finish` may have poisoned a lock, which lower LPs must not find so.
@@ -258,17 +247,6 @@ impl<'p, M: Model> Worker<'p, M> {
                 Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
         }
-    }
-
-    /// How many tasks wait for a worker, if it has just become overloaded in a shared round.
-    #[inline]
-    fn overload(&mut self) -> Option<usize> {
-        let control = self.participant.access()?.control;
-        let is_over = self.workspace.work - self.round_began > control.plan.overload;
-        if !is_over || self.participant.is_solo() || std::mem::replace(&mut self.has_called, true) {
-            return None;
-        }
-        Some(self.participant.unclaimed()).filter(|&waiting| waiting > 0)
     }
 
     /// Goes on with the task in hand until it is time to pause. Returns what kind of work was last, and what is next.
@@ -419,7 +397,6 @@ impl<'p, M: Model> Worker<'p, M> {
             self.phase = Phase::Reporting;
             return Ok(Step::Worked(Work::Messaging));
         }
-        (self.round_began, self.has_called) = (self.workspace.work, false);
         self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
@@ -496,7 +473,7 @@ impl<'p, M: Model> Worker<'p, M> {
     }
 
     /// Whether one of the host's workers has any tasks of its own. If not, it need be woken only when it
-    /// [is needed](Self::is_needed), or when another is [overloaded](Step::Overloaded).
+    /// [is needed](Self::is_needed).
     #[inline]
     pub fn is_on_duty(&self, worker: usize) -> bool {
         self.participant.has_queue(worker)

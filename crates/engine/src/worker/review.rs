@@ -134,7 +134,6 @@ impl<M: Model> Review<'_, M> {
                 (block.owner, block.quota) = share;
             }
         }
-        control.plan.overload = control.balancer.overload;
         // Links go first, so that the network works while the workers do.
         tasks.set_queues(self.pool.links.iter().copied().chain(dealt));
     }

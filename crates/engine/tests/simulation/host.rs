@@ -128,10 +128,6 @@ impl<'m> Host<'m> {
                 self.reach(if is_listening { Situation::Listening } else { Situation::ParkedRound }, true);
             }
             Step::Opened(demand) => self.open_round(me, demand, random),
-            Step::Overloaded(waiting) => {
-                let sleepers = self.workers.iter_mut().filter(|process| process.state == State::Asleep);
-                sleepers.take(waiting).for_each(|process| process.state = State::Awake { may_steal: false });
-            }
             Step::Outcome(outcome) => {
                 if !matches!(&outcome, Outcome::Cut(cut) if Some(cut.time) != self.until) {
                     self.workers[me].state = State::Gone;

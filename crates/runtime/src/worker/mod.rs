@@ -245,11 +245,10 @@ impl<M: Model> Seat<'_, M> {
                     self.waiter.note_opened(demand == Demand::Solo);
                     match demand {
                         Demand::Solo => {}
-                        Demand::Many => self.wake(|worker| self.worker.is_on_duty(worker), usize::MAX),
+                        Demand::Many => self.wake_crew(),
                         Demand::Everyone => self.region.wake_workers(Sleep::Deep, usize::MAX),
                     }
                 }
-                Step::Overloaded(waiting) => self.wake(|worker| !self.worker.is_on_duty(worker), waiting),
                 Step::Outcome(outcome) => {
                     let flow = self.send_outcome(outcome)?;
                     let lap = self.stopwatch.lap();
@@ -263,10 +262,14 @@ impl<M: Model> Seat<'_, M> {
         }
     }
 
-    /// Has so many of the workers that are `wanted` be awake, or as many as there are cores for.
-    fn wake(&self, wanted: impl Fn(usize) -> bool, count: usize) {
-        let futexes = (0..self.region.workers()).filter(|&it| wanted(it)).map(|it| self.region.futex(it));
-        Futex::wake_some(futexes, Sleep::Light, count.min(self.config.cores.most_awake));
+    /// Has the workers that are on duty be awake, or as many as there are cores for.
+    fn wake_crew(&self) {
+        let crew = (0..self.region.workers()).filter(|&worker| self.worker.is_on_duty(worker));
+        Futex::wake_some(
+            crew.map(|worker| self.region.futex(worker)),
+            Sleep::Light,
+            self.config.cores.most_awake,
+        );
     }
 
     fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {

@@ -32,8 +32,6 @@ const SURGE: f64 = 1.75;
 const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
 const PEAK_DECAY: f64 = 0.9;
-/// A worker with so many times what the busiest usually has in a round calls for help.
-const OVERLOAD: usize = 3;
 /// About what an idle block's turn takes.
 const IDLE_TURN: f64 = 100.0;
 
@@ -47,8 +45,6 @@ pub(super) struct Balancer {
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
-    /// See [`RoundPlan::overload`](crate::round::plan::RoundPlan::overload).
-    pub overload: usize,
     has_peers: bool,
     planner: Planner,
     workers: usize,
@@ -86,7 +82,6 @@ impl Balancer {
             postponed: None,
             unmerged: None,
             wants_merged: false,
-            overload: usize::MAX,
             has_peers: plan.has_peers(),
             planner,
             workers,
@@ -213,9 +208,7 @@ impl Balancer {
         let mut queued = Vec::from_iter(parts.clone().map(|part| (part.peak + IDLE_TURN, part.worker)));
         // In a cluster, workers sleep between rounds anyway.
         if !self.has_peers {
-            let size = crew::gather(&mut queued, self.workers);
-            let usual = self.usual_most as usize;
-            self.overload = if size < self.workers { OVERLOAD * usual } else { usize::MAX };
+            crew::gather(&mut queued, self.workers);
         }
         parts.zip(queued).filter_map(|(part, (_, worker))| Some((worker, part.task?))).collect()
     }

@@ -118,8 +118,7 @@ fn workers_are_on_duty_only_while_there_are_busy_blocks_for_them() {
     let mut host = Host::new(64, Time(10));
     let mut crew_after = |busy: u32| {
         host.run(2000, |lp| if lp < busy * 32 { 300 } else { 0 });
-        let crew = BTreeSet::from_iter(host.balancer.deal().into_iter().map(|(worker, _)| worker));
-        (crew.len(), host.balancer.overload < usize::MAX)
+        BTreeSet::from_iter(host.balancer.deal().into_iter().map(|(worker, _)| worker)).len()
     };
-    assert_eq!([crew_after(4), crew_after(64), crew_after(7)], [(4, true), (WORKERS, false), (7, true)]);
+    assert_eq!([crew_after(4), crew_after(64), crew_after(7)], [4, WORKERS, 7]);
 }

@@ -135,21 +135,3 @@ fn so_does_a_clusters_on_a_fast_network_but_not_on_a_slow_one() {
     };
     assert_eq!([false, true].map(stays_open), [false, true]);
 }
-
-#[test]
-fn a_lone_host_soon_repeats_a_first_trial_that_was_lost_to_a_stall() {
-    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), false), no_rounds());
-    run.pace.elapsed += 50_000_000;
-    while !window.is_open() {
-        run_rounds(&THIN, 1, &mut window, &mut run);
-    }
-    run_rounds(&THIN, 6, &mut window, &mut run);
-    run.pace.elapsed += 500_000_000;
-    run_rounds(&THIN, 8, &mut window, &mut run);
-    assert!(!window.is_open());
-    let shut = run.pace.elapsed;
-    while !window.is_open() {
-        run_rounds(&THIN, 1, &mut window, &mut run);
-    }
-    assert!(run.pace.elapsed - shut < 20_000_000, "it stayed shut for {} ns", run.pace.elapsed - shut);
-}

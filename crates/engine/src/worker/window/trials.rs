@@ -29,8 +29,6 @@ pub(super) struct Trials {
     /// The run's totals when the setting last changed, and when the period that is being timed began.
     switched: Period,
     period_began: Period,
-    /// How long the last two settings were in force, the later first. The run's start counts as the shortest period.
-    spells: [f64; 2],
     /// What is known of the setting in force, and of the other.
     own: Record,
     rival: Record,
@@ -94,9 +92,6 @@ impl Trials {
 
     fn switch(&mut self, now: Period) {
         self.rival = std::mem::take(&mut self.own);
-        let is_first = self.switched.rounds == 0.0;
-        self.spells =
-            [if is_first { self.shortest_period } else { now.time - self.switched.time }, self.spells[0]];
         (self.is_open, self.switched) = (!self.is_open, now);
     }
 
@@ -108,10 +103,8 @@ impl Trials {
         let loss = self.rival.trial_time.unwrap_or(0.0) * (1.0 - rival_speed);
         // If traffic has thinned since the last trial, there are fewer events to undo, and each is less likely to be.
         let thinning = if self.is_open { 1.0 } else { (own.density() / rival.density()).min(1.0) };
-        // A trial may have been unlucky, so one that came early in the run does not decide all of the rest. On a lone host it
-        // is so short that one stall outweighs it, and the first one stalls for all the memory that it touches.
-        let before = if self.has_peers || self.is_open { self.switched.time } else { self.spells[1] };
-        Backoff::after(loss * thinning * thinning).at_most(RECENT * before)
+        // A trial may have been unlucky, so one that came early in the run does not decide all of the rest.
+        Backoff::after(loss * thinning * thinning).at_most(RECENT * self.switched.time)
     }
 
     /// Whether rounds without speculation hold so little work that longer ones might pay. The `latest` period must too.
