@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -166,6 +167,28 @@ async fn a_peer_that_is_connected_but_silent_is_unreachable() {
     pair.listener("a").await;
     let mesh = Mesh { timeout: Duration::from_millis(200), ..pair.mesh(0, "a") };
     assert_eq!(mesh.open((HostId(1), 0), 0).await.err(), Some(LinkFailure::Unreachable));
+}
+
+#[tokio::test]
+async fn a_link_that_falls_silent_once_it_is_open_is_unreachable_whether_it_is_idle_or_not() {
+    /// A socket filter's instruction that keeps so many bytes of a packet.
+    const RETURN: u16 = 6;
+    let fall_silent = async |is_idle: bool| {
+        let pair = Pair::new();
+        let meshes = [pair.mesh(0, "a"), pair.listener("a").await];
+        let [caller, callee] = begin_epoch(&meshes, 1).await;
+        // The peer's kernel hears nothing more. It must not speak of its own accord either.
+        let peer = SockRef::from(&callee);
+        peer.set_keepalive(false).unwrap();
+        peer.attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        if !is_idle {
+            stream_of(&caller).write_u64(1).await.unwrap();
+        }
+        let impatient = Mesh { timeout: Duration::from_millis(200), ..meshes[0].clone() };
+        tokio::time::timeout(TIMEOUT, impatient.watch(&caller)).await.ok()
+    };
+    let failures = tokio::join!(fall_silent(true), fall_silent(false));
+    assert_eq!(<[_; 2]>::from(failures), [Some(LinkFailure::Unreachable); 2]);
 }
 
 #[tokio::test]

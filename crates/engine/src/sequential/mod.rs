@@ -36,6 +36,7 @@ pub struct Sequential<'m, M: Model> {
     lookaheads: Lookaheads,
     queue: EventQueue<M::Event>,
     real_events_pending: u64,
+    wake_ups: u64,
     /// The latest time for which a real event has been sent. The run does not end before it.
     last_real_event: Time,
     /// The time of the last pause, and whether the events before it were crowded.
@@ -132,6 +133,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             lookaheads: Lookaheads::new(&layout, 0..lps),
             queue: EventQueue::new(),
             real_events_pending: 0,
+            wake_ups: 0,
             last_real_event: Time::ZERO,
             paused_at: Time::ZERO,
             is_crowded: false,
@@ -200,6 +202,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             .and_then(|()| lookaheads.check(*model, envelope, &effects.sends))
             .map_err(|reason| Diagnostic::of_event(*model, envelope, &lp.state, &reason))?;
         self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
+        self.wake_ups += u64::from(envelope.key.is_wake_up());
         self.ledger.totals.count(envelope);
         Ok(())
     }
@@ -225,6 +228,11 @@ impl<'m, M: Model> Sequential<'m, M> {
     /// The events that are yet to happen, in no particular order.
     pub(crate) fn pending(&self) -> impl Iterator<Item = &Envelope<M::Event>> {
         self.queue.iter()
+    }
+
+    /// How many wake-ups it has run. They are work, but no part of the totals.
+    pub fn wake_ups(&self) -> u64 {
+        self.wake_ups
     }
 
     /// The events that have happened so far.

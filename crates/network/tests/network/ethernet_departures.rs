@@ -12,29 +12,32 @@ const ETHERNET: &str = r#"
 const WAKE: u64 = 3;
 
 /// On one switch, each of 8 endpoints is sent 50 packets by each of two others.
-fn pairs(router: &str) -> Outcome {
+fn pairs(router: &str) -> Study {
     let study = Study::whole(ETHERNET).with("topology = { kind = 'clos', children = [24], parents = [1] }");
     let flows = (8..24).map(|from| {
         let ends = format!("endpoints = {{ first = {from}, count = 1 }}, to = [{}]", from % 8);
         format!("{{ kind = 'incast', {ends}, messages = 1, arrivals = 'together', size = '60kB' }}")
     });
-    study.with(router).with(&format!("traffic = [{}]", Vec::from_iter(flows).join(", "))).check()
+    study.with(router).with(&format!("traffic = [{}]", Vec::from_iter(flows).join(", ")))
 }
 
 #[test]
 fn packets_that_wait_leave_back_to_back_with_no_event_of_their_own() {
     for router in ["router.queue = '1MB'", "router.shared_buffer = '8MB'", "router.pfc = true"] {
-        let outcome = pairs(router);
+        let outcome = pairs(router).check();
         assert_eq!(outcome.count("completion_time_ps"), 2 * 100_000 + 30_000 + 101 * PACKET_PS, "{router}");
         let wakes = outcome.rows("events", ["event"]).into_iter().filter(|&[kind]| kind == WAKE).count();
         assert_eq!(wakes, 0, "{router}");
+        // The senders may be woken for each packet, the switch once for all of its ports, and each NIC twice for its timers.
+        let wake_ups = pairs(router).wake_ups();
+        assert!((1..=16 * 50 + 100 + 2 * 24).contains(&wake_ups), "{wake_ups} under {router}");
     }
 }
 
 #[test]
 fn a_packet_is_marked_by_its_queue_at_the_time_that_it_began_to_leave() {
     // Two come for each that leaves, and then none. So as they leave, the queue has 1, 2, … 50 packets, and 49, 48, … 1.
-    let outcome = pairs("router = { queue = '1MB', ecn = { min = '50kB', max = '50kB' } }");
+    let outcome = pairs("router = { queue = '1MB', ecn = { min = '50kB', max = '50kB' } }").check();
     assert_eq!(outcome.count("packets/marked"), 8 * (10 + 9));
 }
 

@@ -179,6 +179,16 @@ impl Study {
         self.try_run().unwrap_or_else(|diagnostic| panic!("{diagnostic:#?} in\n{self}"))
     }
 
+    /// How often the reference wakes a device.
+    pub fn wake_ups(&self) -> u64 {
+        let network = self.clone().build().unwrap();
+        with_model!(network, |model| {
+            let mut run = sequential::Sequential::new(model);
+            run.run(warpsim_model::Time::MAX, u64::MAX).unwrap();
+            run.wake_ups()
+        })
+    }
+
     /// Runs it in the check mode.
     pub fn check(&self) -> Outcome {
         let network = self.clone().build().unwrap();

@@ -16,9 +16,12 @@ fn a_bug_in_a_hop_or_at_an_lp_that_is_advanced_has_the_sequential_diagnostic() {
 #[test]
 fn a_hop_or_an_advance_that_fails_where_the_handler_does_not_changes_no_result() {
     for ring in [true, false].map(|hops| Program::ring("fails-only-when-fast", hops)) {
-        let run = ring.start("--workers 1").finish();
-        assert!(run.stderr.contains("run again with care"), "{}", run.stderr);
-        assert_eq!(run.result(), ring.run("--sequential").result());
+        let expected = ring.run("--sequential");
+        for flags in ["--workers 1", "--hosts 2 --workers 2"] {
+            let run = ring.start(flags).finish();
+            assert!(run.stderr.contains("run again with care"), "{flags}: {}", run.stderr);
+            assert_eq!(run.result(), expected.result(), "{flags}");
+        }
         assert_named(&ring.run("--check-handlers"), &["must do just what the handler does"]);
     }
 }
