@@ -346,7 +346,7 @@ pub fn default_handler_limit() -> Duration {
     wall_time(HANDLER_LIMIT).expect("it is a time")
 }
 
-fn wall_time(text: &str) -> Result<Duration, String> {
+pub fn wall_time(text: &str) -> Result<Duration, String> {
     const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
     let time =
         humantime::parse_duration(text).map_err(|error| format!("{error}; write it like 500ms or 5s"))?;

@@ -62,7 +62,7 @@ impl Offer {
 
 /// A checkpoint's record, and all its files and pieces.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Holdings {
+pub struct Holdings {
     pub commit: Commit,
     pub files: BTreeSet<FileId>,
 }
@@ -75,7 +75,7 @@ impl Holdings {
     }
 
     /// Of the checkpoints whose files are all `available`, the one of the `preferred` time, or else the latest.
-    pub fn choose<'c>(
+    pub(super) fn choose<'c>(
         commits: impl IntoIterator<Item = &'c Commit>,
         available: &BTreeSet<FileId>,
         preferred: Time,

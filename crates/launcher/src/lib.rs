@@ -6,7 +6,7 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | keeping hosts running | `fleet`, `hosts_file`, `leftovers`, `restarts`, `supervisor`, `process`, `failures`, `outage` |
+//! | keeping hosts running | `fleet`, `hosts_file`, `leftovers`, `restarts`, `supervisor`, `kept_command`, `process`, `failures`, `outage` |
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `gathering`, `collection`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
@@ -30,6 +30,7 @@ mod grace_period;
 mod holdings;
 mod host_side;
 mod hosts_file;
+mod kept_command;
 mod leftovers;
 mod lines;
 mod link_lag;
@@ -65,8 +66,10 @@ pub use fleet::{Fleet, has_launched};
 pub use former_machines::fetch_last_checkpoint;
 use former_machines::{Recalled, find_checkpoint};
 use gathered::Gathered;
+pub use holdings::Holdings;
 pub use host_side::run_host;
 use hosts_file::HostsFile;
+pub use kept_command::KeptCommand;
 use leftovers::Leftovers;
 pub use logins::BUILD_COMMAND;
 use outage::OutageTimer;

@@ -113,6 +113,11 @@ impl Process {
         _ = self.input.send(line.into());
     }
 
+    /// A way for other threads to [send](Self::send).
+    pub fn input(&self) -> mpsc::Sender<Arc<str>> {
+        self.input.clone()
+    }
+
     /// Adds time to whichever wait is under way. It reads no clock, so a pause of the launcher is nobody's silence.
     pub fn advance(&mut self, elapsed: Duration) {
         if self.reader.has_read.swap(false, Relaxed) {

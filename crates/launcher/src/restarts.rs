@@ -64,7 +64,7 @@ impl Launcher<'_> {
             // Local hosts work under their launcher's lock.
             if supervisor.is_due() && !(self.fleet.is_local() && warpsim_run_folder::fence().is_err()) {
                 let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
-                let command = self.fleet.command(supervisor.host, supervisor.has_shell);
+                let command = self.fleet.command(supervisor.host, supervisor.command.has_shell);
                 let program = command.get_program().to_owned();
                 if let Err(error) = supervisor.start(command, config.clone()) {
                     let error =

@@ -26,7 +26,7 @@ impl Launcher<'_> {
         let (config, mut line) = (HostConfig { only_stop: true, ..config }, None);
         for host in self.supervisors.iter_mut().filter(|host| host.may_be_at_work) {
             let line = line.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
-            _ = host.start(self.fleet.command(host.host, host.has_shell), line.clone());
+            _ = host.start(self.fleet.command(host.host, host.command.has_shell), line.clone());
         }
         let is_urgent = self.preemption.signals.is_urgent();
         self.stop_commands(if is_urgent { SHUTDOWN_TIMEOUT } else { LOGIN_AND_SHUTDOWN_TIMEOUT });

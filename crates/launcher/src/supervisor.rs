@@ -11,26 +11,18 @@ use warpsim_recovery::timeouts::WAIT_NOTICE;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE};
 
 use super::failures::{Failures, WELL_AFTER};
+use super::kept_command::{KeptCommand, MAX_BACKOFF, STABLE_AFTER};
 use super::link_lag::LinkLag;
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::claim::Claim;
 use crate::preemption::StopSignal;
 
-/// The wait before a restart. It doubles, up to the maximum, each time that the host dies before it is stable.
-const MIN_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_BACKOFF: Duration = Duration::from_secs(5);
-/// A host whose command has run this long is not in a crash loop.
-const STABLE_AFTER: Duration = Duration::from_secs(5);
 /// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
 const DELAY_AFTER_LEAVING: Duration = Duration::from_secs(8);
 /// The longest wait before a restart while the run is stopping.
 const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
-/// A command is killed once it has been silent for this long.
-const MAX_SILENCE: Duration = Duration::from_secs(40);
-/// Likewise before its first output. This doubles each time, since logging in may rightly take long.
-pub(super) const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -39,16 +31,8 @@ pub(super) struct Supervisor {
     /// The launcher's folder.
     claim: Claim,
     events: mpsc::Sender<(HostId, ProcessEvent)>,
-    process: Option<Process>,
+    pub command: KeptCommand,
     state: ProcessState,
-    /// When to start the host if it is not running.
-    restart_at: Instant,
-    backoff: Duration,
-    login_timeout: Duration,
-    has_ever_run: bool,
-    /// Whether a shell is taken to read the host's command. There is no telling, so until the host has run, each try
-    /// assumes the opposite of the last.
-    pub has_shell: bool,
     /// Whether the host may be running, though perhaps out of the launcher's sight.
     pub may_be_at_work: bool,
     /// Whether it has ever said that it ended or was stopped. One that fails may not have got as far as an earlier launch's host.
@@ -70,12 +54,8 @@ pub(super) struct Supervisor {
 /// What has been heard from the current process.
 #[derive(Default)]
 struct ProcessState {
-    /// A heartbeat has come, so the command has got through to the host.
-    is_connected: bool,
     has_finished: bool,
     has_failed: bool,
-    has_closed_output: bool,
-    is_killed: bool,
     /// The signal that the host has received, and when it said so.
     stop_signal: Option<(StopSignal, Instant)>,
     link: LinkLag,
@@ -87,13 +67,8 @@ impl Supervisor {
             host,
             claim: claim.clone(),
             events,
-            process: None,
+            command: KeptCommand::default(),
             state: ProcessState::default(),
-            restart_at: Instant::now(),
-            backoff: MIN_BACKOFF,
-            login_timeout: LOGIN_TIMEOUT,
-            has_ever_run: false,
-            has_shell: true,
             may_be_at_work: false,
             has_stopped: false,
             last_heard: None,
@@ -107,17 +82,17 @@ impl Supervisor {
 
     /// Whether it is time to start the host.
     pub fn is_due(&self) -> bool {
-        self.process.is_none() && !self.is_removed && self.restart_at <= Instant::now()
+        self.command.is_due() && !self.is_removed
     }
 
     /// Takes note that a host which has not been heard from may be at work all the same, for an earlier launcher.
     pub fn allow_for_earlier_launch(&mut self) {
-        self.may_be_at_work |= !self.has_ever_run;
+        self.may_be_at_work |= !self.command.has_ever_run;
     }
 
     /// Brings the next start forward, since the last checkpoint can't wait.
     pub fn hurry(&mut self) {
-        self.restart_at = self.restart_at.min(Instant::now() + DELAY_WHILE_STOPPING);
+        self.command.restart_at = self.command.restart_at.min(Instant::now() + DELAY_WHILE_STOPPING);
     }
 
     /// Runs the command, and sends it the encoded [`HostConfig`](super::protocol::HostConfig).
@@ -127,23 +102,20 @@ impl Supervisor {
         let process = Process::spawn(command, &self.claim, move |event| drop(events.send((host, event))))?;
         process.send(config);
         self.state = ProcessState { link: self.state.link.successor(), ..ProcessState::default() };
-        self.process = Some(process);
+        self.command.begin(process);
         Ok(())
     }
 
     pub fn observe(&mut self, event: &ProcessEvent) {
         match event {
-            ProcessEvent::OutputClosed => self.state.has_closed_output = true,
+            ProcessEvent::OutputClosed => self.command.has_closed_output = true,
             ProcessEvent::Message(HostMessage::Heartbeat) => {
-                if !self.has_ever_run {
+                if !self.command.has_ever_run {
                     self.failures = None;
-                } else if self.has_run_for(WELL_AFTER) && !self.state.has_failed {
+                } else if self.command.has_run_for(WELL_AFTER) && !self.state.has_failed {
                     self.failures.iter_mut().for_each(Failures::note_well);
                 }
-                if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
-                    self.login_timeout = LOGIN_TIMEOUT;
-                }
-                (self.has_ever_run, self.state.is_connected) = (true, true);
+                self.command.note_connected();
             }
             ProcessEvent::Message(HostMessage::Signalled(signal)) => {
                 self.state.stop_signal = Some((*signal, Instant::now()))
@@ -160,7 +132,7 @@ impl Supervisor {
             }
             _ => {}
         }
-        if self.state.is_connected {
+        if self.command.is_connected {
             self.may_be_at_work = !self.state.has_finished;
             self.last_heard = Some(Instant::now());
         }
@@ -179,7 +151,7 @@ impl Supervisor {
 
     /// Sends a ping, if one is due.
     pub fn ping(&mut self) {
-        if let Some(process) = &self.process
+        if let Some(process) = &self.command.process
             && let Some(number) = self.state.link.next_ping(Instant::now())
         {
             process.send(format!("{}{number}\n", super::protocol::PING));
@@ -187,56 +159,39 @@ impl Supervisor {
     }
 
     pub fn advance(&mut self, elapsed: Duration) {
-        self.process.iter_mut().for_each(|process| process.advance(elapsed));
+        self.command.advance(elapsed);
     }
 
-    /// Kills a command that will not get on, and says why. `ssh` can wait for hours on a machine that lost power.
-    /// If the host is alive after all, the next command attaches to it.
+    /// Kills a command that will not get on, and says why. If the host is alive after all, the next command attaches to it.
     pub fn kill_if_stuck(&mut self) -> Option<String> {
-        let process = self.process.as_mut().filter(|_| !self.state.is_killed)?;
-        let why = if !self.state.is_connected && process.wants_terminal() {
-            "asks a question on the terminal, where it can't be answered. Log in by hand once to accept the machine's \
-             key, and use a key that needs no password"
-        } else if process.has_spoken && process.silence > MAX_SILENCE {
-            "has fallen silent"
-        } else if process.silence > self.login_timeout {
-            self.login_timeout *= 2;
-            "has not logged in"
-        } else {
-            return None;
-        };
-        process.kill();
-        self.state.is_killed = true;
-        Some(format!("the command that starts {} {why}", self.host))
+        self.command.kill_if_stuck().map(|why| format!("the command that starts {} {why}", self.host))
     }
 
     /// Whether its command runs, and has missed several heartbeats.
     pub fn is_silent(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.silence >= WAIT_NOTICE)
+        self.command.process.as_ref().is_some_and(|process| process.silence >= WAIT_NOTICE)
     }
 
     /// See [`Process::is_sending_file`].
     pub fn is_sending_file(&self) -> bool {
-        self.process.as_ref().is_some_and(Process::is_sending_file)
+        self.command.process.as_ref().is_some_and(Process::is_sending_file)
     }
 
     /// Whether the launcher's disk holds up what the host sends.
     pub fn awaits_disk(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.disk_wait >= WAIT_NOTICE)
+        self.command.process.as_ref().is_some_and(|process| process.disk_wait >= WAIT_NOTICE)
     }
 
     /// If the process has exited, plans the restart. Returns a warning for the user if the exit was unexpected.
     pub fn reap(&mut self) -> Option<String> {
-        let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
-        let (host, was_stable) = (self.host, self.process.take()?.started.elapsed() > STABLE_AFTER);
-        self.has_shell ^= !self.has_ever_run;
+        let (host, (status, was_stable)) = (self.host, self.command.reap()?);
         let mut warning = format!("{host} has ended ({status}), and will be started again");
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
             warning = format!("{host} ran out of memory");
             self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
         } else if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
             self.count_crash(format!("{host} can't start a thread. {PROCESS_ADVICE}"));
-        } else if !(self.has_ever_run || self.is_added) || status.code() == Some(PANIC_STATUS) {
+        } else if !(self.command.has_ever_run || self.is_added) || status.code() == Some(PANIC_STATUS) {
             // A machine that has run the host before may be rebooting, so only a panic is counted there.
             self.count_crash(format!("most hosts can't be started; {host}: {status}"));
         }
@@ -246,11 +201,10 @@ impl Supervisor {
     }
 
     fn plan_restart(&mut self, was_stable: bool, least_delay: Duration) {
-        self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
         // A host whose machine is away disturbs nobody, so it is tried often.
-        let failures = self.failures.as_ref().filter(|_| self.state.is_connected);
-        let delay = self.backoff.max(least_delay).max(failures.map_or(Duration::ZERO, Failures::delay));
-        self.restart_at = self.restart_at.max(Instant::now() + delay);
+        let failures = self.failures.as_ref().filter(|_| self.command.is_connected);
+        self.command
+            .plan_restart(was_stable, least_delay.max(failures.map_or(Duration::ZERO, Failures::delay)));
     }
 
     /// Takes note that the command could not be run at all.
@@ -271,7 +225,7 @@ impl Supervisor {
 
     /// Takes note that the host has given the run up. It may only have been cut off from the others.
     pub fn give_up(&mut self, why: String) {
-        (self.gave_up, self.restart_at) = (Some(why), Instant::now() + DELAY_AFTER_GIVING_UP);
+        (self.gave_up, self.command.restart_at) = (Some(why), Instant::now() + DELAY_AFTER_GIVING_UP);
     }
 
     /// Takes note that the run has made a commit, which shows that no failure so far was the end of it.
@@ -290,26 +244,22 @@ impl Supervisor {
 
     /// Whether its command is running. That may still be logging in.
     pub fn is_running(&self) -> bool {
-        self.process.is_some()
+        self.command.process.is_some()
     }
 
     /// Whether its command has yet to get through to the host.
     pub fn is_logging_in(&self) -> bool {
-        self.is_running() && !self.state.is_connected
+        self.is_running() && !self.command.is_connected
     }
 
     /// Whether the host itself is running.
     pub fn is_up(&self) -> bool {
-        self.is_running() && self.state.is_connected && !self.state.has_finished
+        self.is_running() && self.command.is_connected && !self.state.has_finished
     }
 
     /// Whether the host is up, and not in a crash loop.
     pub fn is_stable(&self) -> bool {
-        self.is_up() && self.has_run_for(STABLE_AFTER)
-    }
-
-    fn has_run_for(&self, time: Duration) -> bool {
-        self.process.as_ref().is_some_and(|process| process.started.elapsed() > time)
+        self.is_up() && self.command.has_run_for(STABLE_AFTER)
     }
 
     /// Whether the host has been down ever since this time.
@@ -323,33 +273,29 @@ impl Supervisor {
     }
 
     pub fn request_last_checkpoint(&self) {
-        self.process.iter().for_each(|process| process.send(CHECKPOINT_REQUEST));
+        self.command.process.iter().for_each(|process| process.send(CHECKPOINT_REQUEST));
     }
 
     pub fn send(&self, line: &Arc<str>) {
-        self.process.iter().for_each(|process| process.send(line.clone()));
+        self.command.process.iter().for_each(|process| process.send(line.clone()));
     }
 
     /// Takes note that the host has left at a signal. Its machine may be about to go.
     pub fn note_left(&mut self, has_handed_over: bool) {
         self.has_handed_over = has_handed_over;
-        self.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
+        self.command.restart_at = Instant::now() + DELAY_AFTER_LEAVING;
     }
 
     pub fn request_stop(&self) {
-        self.process.iter().for_each(|process| process.send(STOP_REQUEST));
+        self.command.process.iter().for_each(|process| process.send(STOP_REQUEST));
     }
 
     pub fn kill(&mut self) {
-        if let Some(process) = &mut self.process
-            && process.exit_status().is_none()
-        {
-            process.kill();
-        }
+        self.command.kill();
     }
 
     pub fn await_end(&mut self, deadline: Instant) -> bool {
-        self.process.take().is_none_or(|process| process.await_end(deadline))
+        self.command.await_end(deadline)
     }
 }
 
@@ -357,6 +303,7 @@ impl Supervisor {
 mod tests {
     use super::*;
     use crate::failures::MAX_CRASHES;
+    use crate::kept_command::MIN_BACKOFF;
 
     #[test]
     fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
@@ -372,10 +319,10 @@ mod tests {
     fn a_host_that_has_long_been_well_since_a_crash_is_not_given_up_at_its_next_error() {
         let long_ago = Instant::now() - Duration::from_secs(3000);
         let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), mpsc::channel().0);
-        supervisor.has_ever_run = true;
+        supervisor.command.has_ever_run = true;
         Failures::add(&mut supervisor.failures, Error::Other("it crashed".into()), true, long_ago);
         supervisor.start(Command::new("true"), "".into()).unwrap();
-        supervisor.process.as_mut().unwrap().started = long_ago;
+        supervisor.command.process.as_mut().unwrap().started = long_ago;
         supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
         supervisor.count_failure(Error::Other("the disk is full".into()));
         assert!(supervisor.permanent_error(Some(long_ago)).is_none());
@@ -384,12 +331,12 @@ mod tests {
     #[test]
     fn a_host_whose_error_always_comes_after_minutes_is_not_restarted_for_ever() {
         let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), mpsc::channel().0);
-        supervisor.has_ever_run = true;
+        supervisor.command.has_ever_run = true;
         let mut tries_until_hopeless = || {
             supervisor.note_commit();
             (1..100).find(|_| {
                 supervisor.start(Command::new("true"), "".into()).unwrap();
-                supervisor.process.as_mut().unwrap().started -= 2 * WELL_AFTER;
+                supervisor.command.process.as_mut().unwrap().started -= 2 * WELL_AFTER;
                 // However often one try fails, it is one try.
                 for _ in 0..3 {
                     supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
@@ -406,14 +353,14 @@ mod tests {
     fn runs_out_of_memory_each_time_after(time: Duration) {
         let (sender, events) = mpsc::channel();
         let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), sender);
-        supervisor.has_ever_run = true;
+        supervisor.command.has_ever_run = true;
         for _ in 0..MAX_CRASHES {
             assert!(supervisor.permanent_error(None).is_none());
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
             let mut command = Command::new("sh");
             command.args(["-c", &format!("exit {OUT_OF_MEMORY_STATUS}")]);
             supervisor.start(command, "".into()).unwrap();
-            supervisor.process.as_mut().unwrap().started -= time;
+            supervisor.command.process.as_mut().unwrap().started -= time;
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
             while supervisor.reap().is_none() {
                 if let Ok((_, event)) = events.recv_timeout(MIN_BACKOFF) {

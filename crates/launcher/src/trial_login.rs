@@ -9,9 +9,9 @@ use warpsim_recovery::HostId;
 use warpsim_recovery::timeouts::LISTENING;
 
 use super::Fleet;
+use super::kept_command::LOGIN_TIMEOUT;
 use super::logins::Logins;
 use super::protocol::Query;
-use super::supervisor::LOGIN_TIMEOUT;
 use crate::display;
 use crate::failure::{Failure, stopped_by_signal};
 use crate::overwrite_order::FolderMark;

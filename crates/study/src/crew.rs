@@ -1,23 +1,21 @@
 //! Getting a plan's runs done, on this machine or on hosts.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ffi::OsString;
 use std::thread;
 
 use warpsim_run_folder::Lock;
 
-use crate::arguments::Fidelity;
+use crate::arguments::{Fidelity, wall_time};
 use crate::beginnings::Beginnings;
 use crate::child::{ChildRun, Run, Setback, TICK, folder_flag};
 use crate::failure::{Failure, While};
 use crate::flags::Flags;
-use crate::launch::Fleet;
 use crate::plan::Plan;
 use crate::point::Point;
 use crate::preemption::StopSignals;
 use crate::progress::Progress;
-use crate::remote::{Dealer, Limits};
+use crate::remote::{self, Dealer, Limits, Machines};
 use crate::scenario::ModelKind;
 use crate::scheduler::{self, Resources, Scheduler};
 use crate::status::{self, Status};
@@ -28,8 +26,8 @@ pub(super) struct Crew<'a> {
     flags: &'a Flags,
     signals: &'a StopSignals,
     scheduler: Scheduler,
-    /// The hosts, until a run needs them.
-    fleet: Option<Fleet>,
+    /// The other machines, until a run needs them.
+    machines: Option<Machines>,
     dealer: Option<Dealer>,
     /// For packets.
     run_flags: Vec<OsString>,
@@ -45,7 +43,7 @@ impl<'a> Crew<'a> {
     pub fn new(
         flags: &'a Flags,
         run_flags: Vec<OsString>,
-        fleet: Option<Fleet>,
+        machines: Option<Machines>,
         signals: &'a StopSignals,
     ) -> Self {
         let all = Resources {
@@ -54,13 +52,18 @@ impl<'a> Crew<'a> {
         };
         let workers_per_run = flags.workers_per_run.map(usize::from);
         let scheduler = Scheduler { all, workers_per_run, tasks: slurm::count_tasks().max(1) };
-        Self { flags, signals, scheduler, fleet, dealer: None, run_flags }
+        Self { flags, signals, scheduler, machines, dealer: None, run_flags }
     }
 
     /// Those of hosts are known once they have answered.
     pub fn cores(&self) -> Option<usize> {
-        let own = self.fleet.is_none().then_some(self.scheduler.all.cores);
-        self.dealer.as_ref().map(Dealer::cores).or(own)
+        let own = self.machines.is_none().then_some(self.scheduler.all.cores);
+        self.dealer.as_ref().map(|dealer| dealer.size().1).or(own)
+    }
+
+    /// Unless the sweep `is_over`, machines that have joined wait for it to be started again.
+    pub fn dismiss(mut self, is_over: bool) {
+        self.dealer.iter_mut().for_each(|dealer| dealer.is_over = is_over);
     }
 
     /// Returns how many runs were this process's to do, and are not over. With the `models`, runs may share their beginnings.
@@ -69,13 +72,17 @@ impl<'a> Crew<'a> {
         let is_open =
             |&index: &usize| !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final();
         let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
-        // A large run that started last would leave most cores idle.
-        waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
-        if let Some(fleet) = self.fleet.take_if(|_| !waiting.is_empty()) {
+        // A long run that started last would leave most cores idle.
+        let length = |&index: &usize| (plan.points[index].core_s.unwrap_or(f64::MAX), plan.points[index].lps);
+        waiting.sort_by(|one, other| {
+            length(other).partial_cmp(&length(one)).unwrap_or(std::cmp::Ordering::Equal)
+        });
+        if let Some(machines) = self.machines.take_if(|_| !waiting.is_empty()) {
             let (cores, workers_per_run) = (flags.workers.map(usize::from), self.scheduler.workers_per_run);
-            let limits = Limits { cores, memory: flags.total_memory, workers_per_run };
-            self.dealer =
-                Some(Dealer::connect(fleet, &plan.out, limits, true, signals).map_err(Halt::Other)?);
+            let checkpoint_every = flags.checkpoint_every.as_deref().and_then(|text| wall_time(text).ok());
+            let limits = Limits { cores, memory: flags.total_memory, workers_per_run, checkpoint_every };
+            let dealer = Dealer::connect(machines, &plan.out, (limits, true), flags.json, signals);
+            self.dealer = Some(dealer.map_err(Halt::Other)?);
         }
         let (is_estimated, cores) =
             (plan.fidelity == Fidelity::Flow, self.cores().unwrap_or(self.scheduler.all.cores));
@@ -89,6 +96,11 @@ impl<'a> Crew<'a> {
             dealer: self.dealer.as_ref(),
             run_flags: if is_estimated { vec!["--fidelity=flow".into()] } else { self.run_flags.clone() },
             progress: Progress::new(plan, flags.json, plan.points.len() - waiting.len(), cores),
+            begun: waiting
+                .iter()
+                .copied()
+                .filter(|&index| self.dealer.is_some() && plan.path(&plan.points[index]).exists())
+                .collect(),
             waiting: waiting.into(),
             taken: Vec::new(),
             awaits_others: is_estimated && flags.choice.refine.is_some(),
@@ -110,12 +122,14 @@ struct Sweep<'a> {
     plan: &'a Plan,
     beginnings: Beginnings<'a>,
     scheduler: &'a Scheduler,
-    /// With `--hosts`, it has all the runs.
+    /// With `--hosts` or `--listen`, it has all the runs.
     dealer: Option<&'a Dealer>,
     run_flags: Vec<OsString>,
     progress: Progress<'a>,
     /// Places in the plan.
     waiting: VecDeque<usize>,
+    /// Those that an earlier command has dealt out, and this one has not.
+    begun: HashSet<usize>,
     /// Those that another process had when their turn came.
     taken: Vec<usize>,
     /// Whether it must see those end, since the finalists follow from them.
@@ -145,7 +159,15 @@ impl Sweep<'_> {
             self.waiting = self.taken.drain(..).filter(is_open).collect();
             self.fill();
         }
-        self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| &**run)), self.waiting.len());
+        if let Some(dealer) = self.dealer.filter(|_| self.waiting.is_empty()) {
+            for (index, host) in dealer.use_idle_machines() {
+                self.progress.challenged(&self.plan.points[index], host);
+            }
+        }
+        if self.progress.is_due() {
+            let running = Vec::from_iter(self.running.iter().map(|(run, _)| &**run));
+            self.progress.update(&running, self.waiting.len(), self.dealer.map(|dealer| dealer.size().0));
+        }
         let is_waiting =
             self.awaits_others && !self.taken.is_empty() && self.abandoned == 0 && !self.is_preempted;
         Ok(!self.running.is_empty() || !self.waiting.is_empty() || is_waiting)
@@ -164,12 +186,18 @@ impl Sweep<'_> {
     }
 
     fn awaits_a_host(&self, index: usize) -> bool {
-        self.dealer.as_ref().is_some_and(|dealer| dealer.awaits_a_host(&self.plan.points[index]))
+        self.dealer.is_some_and(|it| it.awaits_a_host(&self.plan.points[index], self.begun.contains(&index)))
     }
 
     /// Starts runs for as long as there is room.
     fn fill(&mut self) {
-        while let Some(place) = self.waiting.iter().position(|&index| !self.awaits_a_host(index)) {
+        if let Some(rank) = self.dealer.and_then(Dealer::take_findings) {
+            self.waiting.make_contiguous().sort_by_cached_key(|&index| rank(&self.plan.points[index]));
+        }
+        let mut place = 0;
+        while let Some(found) = (place..self.waiting.len()).find(|&at| !self.awaits_a_host(self.waiting[at]))
+        {
+            place = found;
             let index = self.waiting[place];
             let (point, waiting) = (&self.plan.points[index], self.waiting.len());
             let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
@@ -182,6 +210,7 @@ impl Sweep<'_> {
             };
             let Some(resources) = resources else { break };
             self.waiting.remove(place);
+            self.begun.remove(&index);
             let folder = self.plan.path(point);
             let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
             let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
@@ -191,7 +220,10 @@ impl Sweep<'_> {
             let from = self.beginnings.of_run(index).map(|parent| folder_flag("--from", parent));
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from));
             let started = match booked {
-                Some(run) => run.start(point, &folder, &flags).map(|()| Box::new(run) as Box<dyn Run>),
+                Some(run) => {
+                    run.start(point, &folder, &flags);
+                    Ok(Box::new(run) as Box<dyn Run>)
+                }
                 None => {
                     ChildRun::start(index, point, &folder, resources, &flags).map(|run| Box::new(run) as _)
                 }
@@ -212,7 +244,7 @@ impl Sweep<'_> {
     fn close(&mut self, point: &Point, failure: Option<String>) {
         let folder = self.plan.path(point);
         match failure {
-            _ if Status::of(&folder).is_final() => {}
+            _ if Status::of(&folder).is_final() => remote::forget_copy(&self.plan.out, point),
             Some(why) => status::record_failure(&folder, &why).unwrap_or_else(|failure| self.leave(&failure)),
             None => self.abandoned += 1,
         }

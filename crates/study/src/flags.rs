@@ -9,7 +9,7 @@ use miette::miette;
 use warpsim_model::Bytes;
 
 use super::axis::Axis;
-use super::remote::HostFlags;
+use super::remote::{HostFlags, require_only_tuning};
 use crate::arguments::{Fidelity, Run};
 use crate::choice::ChoiceFlags;
 use crate::failure::Failure;
@@ -52,7 +52,7 @@ pub struct Flags {
 
     /// Wall time between each run's checkpoints, such as 500ms [default: as for `run`]
     #[arg(long, value_name = "WALL")]
-    checkpoint_every: Option<String>,
+    pub checkpoint_every: Option<String>,
 
     // It gains runs that owe nothing to each other, and no speed; what it saves on disk was not measured. It is off
     // since sharing gives the same results sooner: 20 variants of the main job took 2.5 times as long as one. Turn it
@@ -97,9 +97,9 @@ impl Flags {
         let ours =
             ["run", "scenario", "--json", "--lenient", "--out=folder", "--workers=1"].map(OsString::from);
         match Run::try_parse_from(ours.iter().chain(&flags)) {
-            Ok(run) if self.hosts.file.is_some() && (run.from.is_some() || run.common.keep_checkpoints) => {
+            Ok(run) if self.hosts.are_given() && (run.from.is_some() || run.common.keep_checkpoints) => {
                 Err(Failure::BadInput(miette!(
-                    "with --hosts, a sweep can't pass --from or --keep-checkpoints on, since checkpoints stay on their machines"
+                    "with --hosts or --listen, a sweep can't pass --from or --keep-checkpoints on, since checkpoints stay on their machines"
                 )))
             }
             Ok(run) if run.fidelity == Fidelity::Flow => {
@@ -113,6 +113,9 @@ impl Flags {
                     && run.common.until.is_none()
                     && run.hosts.is_none() =>
             {
+                if self.hosts.listen.is_some() {
+                    require_only_tuning(&flags).map_err(|why| Failure::BadInput(miette!("{why}")))?;
+                }
                 // The runs would do without it in silence. A sweep that has begun may, since it may have been removed.
                 match run.from.as_deref().map(claim::require_job) {
                     Some(Err(failure)) if self.out().join(directory::SWEEP).exists() => {
@@ -124,7 +127,7 @@ impl Flags {
                 let is_apart = run.common.store.is_none() && run.common.etcd.is_empty();
                 let begins_its_own_way =
                     run.from.is_some() || run.common.keep_checkpoints || run.check_handlers;
-                Ok((flags, is_apart && self.hosts.file.is_none() && !begins_its_own_way && !self.no_sharing))
+                Ok((flags, is_apart && !self.hosts.are_given() && !begins_its_own_way && !self.no_sharing))
             }
             Ok(_) => {
                 Err(Failure::BadInput(miette!("a sweep can't pass --set, --until or --hosts on to its runs")))

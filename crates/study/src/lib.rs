@@ -70,11 +70,11 @@ use crate::scenario::ModelKind;
 use crate::upgrade::MODELS_MAY_DIFFER;
 
 pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
-    let (fleet, choice) = (flags.hosts.fleet()?, &flags.choice);
+    let (machines, choice) = (flags.hosts.machines()?, &flags.choice);
     let ((run_flags, may_share), plan) = (flags.run_flags()?, planning::plan(flags, models)?);
     let sample = choice.refine.map(|_| finalists::sample(&plan, choice, models)).transpose()?;
     if choice.dry_run {
-        let cores = fleet.is_none().then(|| flags.workers.map_or_else(scheduler::cores, usize::from));
+        let cores = machines.is_none().then(|| flags.workers.map_or_else(scheduler::cores, usize::from));
         dry_run::show(&plan, &sample.unwrap_or_default(), flags, models, cores);
         return Ok(());
     }
@@ -83,7 +83,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     signals.catch_interrupt()?;
     candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| display::print(line));
 
-    let mut crew = Crew::new(flags, run_flags, fleet, &signals);
+    let mut crew = Crew::new(flags, run_flags, machines, &signals);
     let mut left = crew.run(&plan, may_share.then_some(models));
     if choice.refine.is_some() && matches!(left, Ok(0)) {
         left = refine(&mut plan, &mut crew, flags, models);
@@ -95,7 +95,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
         Err(Halt::Other(failure)) => return Err(failure),
     };
     let outcome = conclude(&plan, left, flags.json);
-    drop(crew);
+    crew.dismiss(left == 0);
     if flags.requeue && left > 0 {
         signals.requeue_if_warned();
     }

@@ -15,6 +15,7 @@ use crate::failure::Failure;
 use crate::run_names::short_hash;
 use crate::scenario::settings::Settings;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
+use crate::scheduler::Demand;
 use crate::{claim, directory, display};
 
 pub(super) const RUNS: &str = "runs";
@@ -147,6 +148,11 @@ impl Point {
             effective: 0,
             is_of_another_release: true,
         }
+    }
+
+    pub fn demand(&self) -> Demand {
+        let Self { useful_workers, footprint, .. } = *self;
+        Demand { is_estimate: self.fidelity == Fidelity::Flow, useful_workers, footprint }
     }
 
     /// Refuses a `folder` whose files would be taken for this run's, and are not.

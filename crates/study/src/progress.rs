@@ -37,10 +37,11 @@ impl<'a> Progress<'a> {
             ProgressBar::new(runs as u64 * STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
         let progress = Self { plan, bar: (!json).then_some(bar), ended, next_progress: Instant::now() };
         let before = if ended > 0 { format!(", {ended} of them finished before") } else { String::new() };
+        let on_cores = if cores > 0 { format!(" on {cores} cores") } else { String::new() };
         let what = if plan.fidelity == Fidelity::Flow { "estimates" } else { "runs" };
         progress.print(
             json!({ "type": "sweep", "runs": runs, "finished": ended, "workers": cores }),
-            Some(format!("{runs} {what} on {cores} cores{before}")),
+            Some(format!("{runs} {what}{on_cores}{before}")),
         );
         progress
     }
@@ -52,11 +53,15 @@ impl<'a> Progress<'a> {
         );
     }
 
-    /// `host` is a line of the hosts file, if there is one.
+    /// `host` is the number of its machine, if the runs are dealt out.
     pub fn started(&self, point: &Point, workers: usize, host: Option<usize>) {
         let mut line = json!({ "type": "run_started", "workers": workers });
         host.into_iter().for_each(|host| line["host"] = host.into());
         self.print(self.with_run(point, line), None);
+    }
+
+    pub fn challenged(&self, point: &Point, host: usize) {
+        self.print(self.with_run(point, json!({ "type": "run_challenged", "host": host })), None);
     }
 
     pub fn ended(&mut self, point: &Point) {
@@ -80,24 +85,32 @@ impl<'a> Progress<'a> {
         self.bar.as_ref().map_or_else(|| warn(STOPPING), |bar| bar.suspend(|| warn(STOPPING)));
     }
 
-    pub fn update(&mut self, running: &[&dyn Run], waiting: usize) {
-        if Instant::now() < self.next_progress {
-            return;
-        }
-        self.next_progress = Instant::now() + PROGRESS_EVERY;
+    pub fn is_due(&self) -> bool {
+        Instant::now() >= self.next_progress
+    }
+
+    /// `machines` is how many answer, if the runs are dealt out.
+    pub fn update(&mut self, running: &[&dyn Run], waiting: usize, machines: Option<usize>) {
+        // A JSON line lists every run under way.
+        self.next_progress = Instant::now() + PROGRESS_EVERY * (1 + running.len() as u32 / 100);
         let runs = running.iter().map(|run| (&self.plan.points[run.index()], run.progress()));
         if let Some(bar) = &self.bar {
             let under_way: f64 = runs.map(|(_, progress)| progress.share).sum();
             bar.set_position(((self.ended as f64 + under_way) * STEPS as f64) as u64);
-            bar.set_message(format!("{} ended · {} running · {waiting} waiting", self.ended, running.len()));
+            let on = machines.map(|count| format!(" on {count} machines")).unwrap_or_default();
+            bar.set_message(format!(
+                "{} ended · {} running{on} · {waiting} waiting",
+                self.ended,
+                running.len()
+            ));
         } else {
             let running = Vec::from_iter(runs.map(|(point, progress)| {
                 self.with_run(point, json!({ "started": progress.has_started, "time_ps": progress.time.0, "committed_ps": progress.committed.0 }))
             }));
-            self.print(
-                json!({ "type": "progress", "ended": self.ended, "waiting": waiting, "running": running }),
-                None,
-            );
+            let mut line =
+                json!({ "type": "progress", "ended": self.ended, "waiting": waiting, "running": running });
+            machines.into_iter().for_each(|count| line["machines"] = count.into());
+            self.print(line, None);
         }
     }
 

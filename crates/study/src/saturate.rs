@@ -83,7 +83,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let Flags { source, json, .. } = flags;
     let service = Service::new(source, flags.messages, models);
     let stream = service.is_none().then(|| Stream::new(source, flags.messages, models)).transpose();
-    let (key, fleet) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.fleet()?);
+    let (key, machines) = (if service.is_some() { RATE } else { LOAD }, flags.hosts.machines()?);
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
     let accepted = stream.as_ref().ok().and_then(Option::as_ref);
     if let Some(answer) = stored_answer(&out, (source, models), accepted, service.as_ref())? {
@@ -102,8 +102,9 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let all = Resources { cores, memory: scheduler::free_memory() };
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
     let limits = Limits { cores: flags.workers.map(usize::from), ..Limits::default() };
-    let connect = |fleet| Dealer::connect(fleet, &plan.out, limits, false, &StopSignals::default());
-    let (dealer, study) = (fleet.map(connect).transpose()?, Study { scheduler, plan, json: *json });
+    let connect =
+        |machines| Dealer::connect(machines, &plan.out, (limits, false), *json, &StopSignals::default());
+    let (dealer, study) = (machines.map(connect).transpose()?, Study { scheduler, plan, json: *json });
     if let Some(mut service) = service {
         service.dealer = dealer;
         return service.search(study);

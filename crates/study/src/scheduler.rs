@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
-use crate::arguments::Fidelity;
 use crate::point::Point;
 
 /// What a process needs, whatever its model.
@@ -26,6 +25,14 @@ impl Resources {
     }
 }
 
+/// What decides the resources of a run.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub is_estimate: bool,
+    pub useful_workers: usize,
+    pub footprint: Bytes,
+}
+
 pub(super) struct Scheduler {
     pub all: Resources,
     pub workers_per_run: Option<usize>,
@@ -36,8 +43,12 @@ pub(super) struct Scheduler {
 impl Scheduler {
     /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
     pub fn fit(&self, point: &Point, waiting: usize, running: &[Resources]) -> Option<Resources> {
-        let workers_per_run = if point.fidelity == Fidelity::Flow { Some(1) } else { self.workers_per_run };
-        Self { workers_per_run, ..*self }.fit_size(point.useful_workers, point.footprint, waiting, running)
+        self.fit_demand(point.demand(), waiting, running)
+    }
+
+    pub fn fit_demand(&self, demand: Demand, waiting: usize, running: &[Resources]) -> Option<Resources> {
+        let workers_per_run = if demand.is_estimate { Some(1) } else { self.workers_per_run };
+        Self { workers_per_run, ..*self }.fit_size(demand.useful_workers, demand.footprint, waiting, running)
     }
 
     fn fit_size(

@@ -7,6 +7,8 @@
 //! - a [`Mesh`] gives an epoch's workers sockets and keys for their events, and reports any loss as a failure;
 //! - a bulk [`PeerConnection`] carries one request and its response.
 //!
+//! A sweep and its machines are no hosts of a run, and use a plain [`Line`].
+//!
 //! This crate does not know what the messages mean.
 
 mod aliases;
@@ -19,6 +21,7 @@ mod handshake;
 pub mod host_ranges;
 mod hosts;
 mod interface;
+mod line;
 mod link;
 mod listen;
 mod mesh;
@@ -39,6 +42,7 @@ pub use guest::Guest;
 pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{ALIAS_ADVICE, Host, HostName, Hosts};
 pub use interface::{Interface, may_pass};
+pub use line::Line;
 pub use link::PeerConnection;
 pub use listen::{BindError, Port};
 pub use mesh::{EventLink, KeptLinks, Keys, LinkFailure, LinkId, Mesh};

@@ -57,9 +57,11 @@ pub(crate) enum Command {
     /// WARPSIM_SECRET (22 random characters or more), or else in FILE.secret, which is made on first use from
     /// ~/.warpsim/secret.
     Host(Host),
-    /// Make the runs that a sweep on another machine deals to this one
-    #[command(name = crate::sweep::remote::AGENT_COMMAND, hide = true)]
-    Agent,
+    /// Make runs for a sweep on another machine, which was given --listen
+    ///
+    /// Both need the same build, and the same secret: the text in WARPSIM_SECRET (22 random characters or more), or
+    /// else ~/.warpsim/secret. It ends with the sweep, or at SIGTERM once other machines have its runs' checkpoints.
+    Join(crate::sweep::remote::JoinFlags),
     /// Tell a launcher which build this is, and answer its query
     #[command(name = crate::launch::BUILD_COMMAND, hide = true)]
     NameBuild,

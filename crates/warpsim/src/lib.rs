@@ -103,7 +103,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Report { folders } => report::report(&folders, models),
         Command::Diff(arguments) => diff::command(&arguments),
         Command::Trace(arguments) => trace::command(&arguments),
-        Command::Agent => sweep::remote::serve(),
+        Command::Join(flags) => sweep::remote::join(&flags),
         Command::NameBuild => launch::answer_query(),
         Command::Worker => work(models),
         Command::Witness => witness(models),

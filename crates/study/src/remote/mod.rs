@@ -1,50 +1,105 @@
-//! `--hosts`: a study's runs on machines that share no folder with it, and may fail.
+//! A study's runs on machines that share no folder with it, and may fail.
 //!
-//! The launcher's command starts an *agent* on each host, and talks to it through standard input and output. The agent makes
-//! each run that it is dealt with an ordinary `warpsim run`, and sends the files back. A run is finished only once they are in
-//! the study's own folder, so a host that is lost costs only the runs that it had under way.
+//! Each machine runs `warpsim join`. One that is started by hand calls the study's port, and one of `--hosts` is started by
+//! the launcher's command and talks through that. Nothing else differs. A machine makes each run that it is dealt with an ordinary
+//! `warpsim run`, and sends the files back. A run is finished only once they are in the study's own folder. Meanwhile its
+//! checkpoints are copied to *shelves* elsewhere. Any whole checkpoint is right, whoever made it, and so is any result: so
+//! a run may be on two machines at once, and nobody has to agree on anything.
 //!
 //! | module | what it does |
 //! | --- | --- |
-//! | `dealer` | chooses a host for each run |
-//! | `link` | keeps one host's agent going, and knows its runs |
-//! | `download` | writes what an agent sends |
-//! | `agent` | the host's side |
-//! | `protocol` | their messages |
+//! | `dealing` | the study's side |
+//! | `machine` | a machine's side |
+//! | `protocol`, `wire` | their messages, and how those travel |
+//! | `shelf` | copies of checkpoints, and the scenarios' files |
+//! | `tuning` | which flags a study may give |
 
-mod agent;
-mod dealer;
-mod download;
-mod link;
+mod dealing;
+mod machine;
 mod protocol;
+mod shelf;
+mod tuning;
+mod wire;
 
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use agent::serve;
 use clap::Args;
-pub(super) use dealer::Dealer;
-pub(super) use link::Limits;
-pub use protocol::AGENT_COMMAND;
+pub(super) use dealing::{Dealer, Limits, forget_copy};
+pub use machine::{JoinFlags, join};
+use miette::miette;
+pub(super) use tuning::require_only_tuning;
+use warpsim_model::Bytes;
+use warpsim_transport::Secret;
 
 use crate::arguments::LAUNCH;
 use crate::failure::Failure;
 use crate::host::parse_hosts;
 use crate::launch::Fleet;
 
+/// The subfolder of a study's that has what is kept only while runs are dealt out.
+const DEALT: &str = "dealt";
+
 #[derive(Args)]
 pub(super) struct HostFlags {
     /// Deal the runs out to the machines in this file, one on each line. They need share no folder [default: this machine]
     #[arg(long = "hosts", id = "hosts", value_name = "FILE", help_heading = "Cluster")]
-    pub file: Option<PathBuf>,
+    file: Option<PathBuf>,
 
     /// The command that runs a program on a host of the file; {host} and {index} are filled in
     #[arg(long, value_name = "TEMPLATE", default_value = LAUNCH, requires = "hosts", help_heading = "Cluster")]
     launch: String,
+
+    /// Deal the runs out to machines that `warpsim join` at this port. They need the text in WARPSIM_SECRET, or else
+    /// this ~/.warpsim/secret
+    #[arg(long, value_name = "[ADDRESS:]PORT", value_parser = address_to_listen_on, help_heading = "Cluster")]
+    pub listen: Option<SocketAddr>,
+
+    /// How much of the machines' checkpoints this machine takes in a second. If they make more, they keep each other's
+    #[arg(long, value_name = "SIZE", default_value = "10MiB", help_heading = "Cluster")]
+    checkpoint_traffic: Bytes,
+}
+
+/// Where a study's machines come from.
+pub(super) struct Machines {
+    fleet: Option<Fleet>,
+    listen: Option<SocketAddr>,
+    secret: Secret,
+    checkpoint_traffic: Bytes,
 }
 
 impl HostFlags {
-    pub fn fleet(&self) -> Result<Option<Fleet>, Failure> {
-        // No copies are kept on the hosts, so it does no harm if two names stand for one machine.
-        self.file.as_deref().map(|file| Fleet::remote(parse_hosts(file, true)?, &self.launch)).transpose()
+    pub fn are_given(&self) -> bool {
+        self.file.is_some() || self.listen.is_some()
     }
+
+    pub fn machines(&self) -> Result<Option<Machines>, Failure> {
+        // Nothing that can't be computed again is kept on the hosts, so it does no harm if two names stand for one machine.
+        let fleet = self.file.as_deref().map(|file| Fleet::remote(parse_hosts(file, true)?, &self.launch));
+        let Self { listen, checkpoint_traffic, .. } = *self;
+        let secret = if listen.is_some() { shared_secret()? } else { Secret::generate() };
+        let machines = Machines { fleet: fleet.transpose()?, listen, secret, checkpoint_traffic };
+        Ok(self.are_given().then_some(machines))
+    }
+}
+
+/// It opens no run's links, and no run's secret opens a study's.
+fn shared_secret() -> Result<Secret, Failure> {
+    Ok(Secret::for_guest().map_err(|why| Failure::BadInput(miette!("{why}")))?.derive(b"study"))
+}
+
+fn address_to_listen_on(text: &str) -> Result<SocketAddr, String> {
+    match text.parse() {
+        Ok(port) => Ok((Ipv4Addr::UNSPECIFIED, port).into()),
+        Err(_) => text
+            .to_socket_addrs()
+            .map_err(|error| error.to_string())?
+            .next()
+            .ok_or("it has no address".into()),
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,64 +1,168 @@
-//! The messages between a study and its agents. Each is one line, written as a launcher's are.
+//! The messages between a study and its machines. None can name a path or a program.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::sync::Arc;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_model::Time;
 use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
+use warpsim_transport::Secret;
 
+use super::shelf::{Answer, Key, Request};
+use crate::arguments::Fidelity;
 use crate::child::ChildProgress;
+use crate::directory::ESTIMATE;
+use crate::point::{Point, RUNS, folder_of};
+use crate::run_names::is_name_of_a_run;
 use crate::scheduler::Resources;
 
-pub const AGENT_COMMAND: &str = "sweep-agent";
-/// Each side sends a heartbeat this often.
-pub(super) const BEAT: Duration = Duration::from_millis(500);
+/// It keeps an estimate apart from the packets of the same scenario.
+const OF_AN_ESTIMATE: &str = "estimate@";
 
-/// The files that a job names.
-pub(super) type Files = Arc<BTreeMap<String, String>>;
+/// The name of a run's folder on a machine. Any other text can't be deserialised.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct RunName(String);
 
-/// A line to an agent. A run is known by the name of its folder.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Order {
-    /// The first: work in this folder.
-    Open(OsString),
-    Heartbeat,
-    /// A trace may be large, so each set of files is sent once. They are numbered from zero.
-    Files(Files),
-    /// The job lacks its files, and has their number.
-    Start {
-        name: String,
-        job: Job,
-        files: usize,
-        resources: Resources,
-        flags: Vec<OsString>,
-    },
-    /// Have a run take a checkpoint and stop.
-    Preempt(String),
-    /// Remove a run's folder.
-    Discard(String),
-    /// Stop all runs at checkpoints, and exit. The end of input means the same.
-    Leave,
+impl TryFrom<String> for RunName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_valid = is_name_of_a_run(&name) && !name.contains(['/', '\0']);
+        is_valid.then_some(Self(name)).ok_or("no run has such a name")
+    }
 }
 
-/// A line from an agent.
+impl RunName {
+    pub fn of(folder: &Path) -> Option<Self> {
+        folder.file_name()?.to_string_lossy().into_owned().try_into().ok()
+    }
+
+    pub fn of_point(point: &Point) -> Option<Self> {
+        let Self(name) = Self::of(&point.folder)?;
+        Some(Self(if point.fidelity == Fidelity::Flow { format!("{OF_AN_ESTIMATE}{name}") } else { name }))
+    }
+
+    /// Whether the study in this folder has the run's files.
+    pub fn is_over_in(&self, out: &Path) -> bool {
+        match self.0.strip_prefix(OF_AN_ESTIMATE) {
+            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).exists(),
+            None => Publication::is_in(&self.inside(&out.join(RUNS))),
+        }
+    }
+
+    /// Those that have a folder in this one.
+    pub fn all_in(folder: &Path) -> Vec<Self> {
+        let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.is_dir()).filter_map(|path| Self::of(&path)).collect()
+    }
+
+    pub fn inside(&self, folder: &Path) -> PathBuf {
+        folder.join(&self.0)
+    }
+}
+
+/// One dealing of a run to a machine. What is said of an earlier one is ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Ticket {
+    pub run: RunName,
+    pub number: u64,
+}
+
+/// Who has a [shelf](super::shelf).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Keeper {
+    Study,
+    /// With its number, and its `name:port`.
+    Machine(usize, String),
+}
+
+/// What a study says after its build to a machine that it has logged in to.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Login {
+    pub folder: OsString,
+    /// For the links between machines.
+    pub secret: Secret,
+}
+
+/// What a machine says after its build.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    /// It is the same whenever this process calls again.
+    pub id: u64,
+    pub name: String,
+    pub resources: Resources,
+    /// Where other machines may call it.
+    pub port: Option<u16>,
+    /// The runs that have a folder there.
+    pub folders: Vec<RunName>,
+    /// Those of them that it has gone on with, or finished, by itself.
+    pub under_way: Vec<(RunName, Resources)>,
+    /// The copies on its shelf.
+    pub copies: Vec<(RunName, Time)>,
+}
+
+/// A run, as a machine is given it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Assignment {
+    /// It lacks its files, which are fetched once for all runs.
+    pub job: Job,
+    pub files: Option<Key>,
+    pub large_files: BTreeMap<String, Key>,
+    pub flags: Vec<OsString>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Order {
+    Ping,
+    /// Make a run, or go on with it. The `copies` of its checkpoints are listed from the latest on.
+    Start {
+        ticket: Ticket,
+        assignment: Box<Assignment>,
+        resources: Resources,
+        copies: Vec<(Time, Keeper)>,
+    },
+    /// Copy a run's last checkpoint to these shelves, or else to the study's.
+    Copy(Ticket, Vec<Keeper>),
+    Answer(Ticket, Answer),
+    /// Have a run take a checkpoint, copy that, and stop.
+    Preempt(RunName),
+    /// End a run at once, and keep its folder.
+    Abandon(RunName),
+    /// The same, but remove the folder and any copy.
+    Discard(RunName),
+    /// Remove a copy from the shelf.
+    Forget(RunName),
+    /// The study is ending. Unless it `is_over`, it may be started again.
+    Leave {
+        is_over: bool,
+    },
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Report {
-    /// The first: its build, what its machine has, and the runs that its folder holds.
-    Hello {
-        build: String,
-        resources: Resources,
-        runs: Vec<String>,
+    Pong(Vec<(Ticket, ChildProgress)>),
+    /// It has had a signal, and takes no more runs.
+    Leaving,
+    /// For the study's shelf.
+    Request(Ticket, Request),
+    /// It has stopped fetching a file that a scenario names, and has it if it says which.
+    Fetched(Option<Key>),
+    /// It may have reached no shelf.
+    Copied {
+        ticket: Ticket,
+        time: Time,
+        bytes: u64,
+        keepers: Vec<Keeper>,
     },
-    Heartbeat(Vec<(String, ChildProgress)>),
     /// The files of a run that has its verdict. The chunks of its tables follow, and then its end.
-    Files(String, Publication),
-    TableChunk(ByteBuf),
+    Files(Ticket, Publication),
+    TableChunk(Ticket, ByteBuf),
     Ended {
-        name: String,
+        ticket: Ticket,
         log: String,
         ending: Ending,
     },
@@ -71,7 +175,23 @@ pub(super) enum Ending {
     Reached(String),
     /// This is its `estimate.json`.
     Estimated(String),
-    /// A signal has stopped it.
+    /// A signal has stopped it, or its machine is lost.
     Stopped,
     Failed(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runs_name_can_lead_out_of_no_folder() {
+        let is_accepted =
+            |name: &str| postcard::from_bytes::<RunName>(&postcard::to_stdvec(name).unwrap()).is_ok();
+        assert!(is_accepted("0.4_ugal-5c1f09e2b7aa"));
+        for name in ["../a-5c1f09e2b7aa", "/tmp/a-5c1f09e2b7aa", "a/b-5c1f09e2b7aa", "..", "", "results.csv"]
+        {
+            assert!(!is_accepted(name), "{name}");
+        }
+    }
 }

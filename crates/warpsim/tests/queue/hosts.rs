@@ -28,7 +28,7 @@ traffic = [{ kind = "uniform", messages = 40, size = "4KiB", load = 0.2 }]
 "#;
 
 /// Every host has one worker.
-fn workdir(hosts: usize) -> Workdir {
+pub fn workdir(hosts: usize) -> Workdir {
     let workdir = Workdir::new();
     let list = String::from_iter((0..hosts).map(|host| format!("node{host}\n")));
     for (name, text) in
@@ -39,7 +39,7 @@ fn workdir(hosts: usize) -> Workdir {
     workdir
 }
 
-fn command(workdir: &Workdir, words: &str) -> Command {
+pub fn command(workdir: &Workdir, words: &str) -> Command {
     let mut command = Command::new(WARPSIM);
     command.args(words.split_whitespace()).current_dir(workdir.path("")).env_remove("SLURM_JOB_ID");
     command
@@ -67,7 +67,7 @@ fn signal_host(workdir: &Workdir, host: usize, signal: Signal) {
     kill_process_group(Pid::from_raw(pid).unwrap(), signal).unwrap();
 }
 
-fn await_running(sweep: &mut Session, count: usize) {
+pub fn await_running(sweep: &mut Session, count: usize) {
     let started = |line: &Value| {
         line["running"].as_array().into_iter().flatten().filter(|run| run["started"] == true).count()
     };
@@ -75,7 +75,7 @@ fn await_running(sweep: &mut Session, count: usize) {
 }
 
 /// Holds `out` against one machine's sweep: its tables but for the timings, and each run's files.
-fn assert_is_one_machines(workdir: &Workdir, flags: &str) {
+pub fn assert_is_one_machines(workdir: &Workdir, flags: &str) {
     let local =
         command(workdir, &format!("sweep design.toml --workers 2 --out local {flags}")).output().unwrap();
     assert!(local.status.success());

@@ -5,6 +5,7 @@ mod choosing;
 mod deadline;
 mod hosts;
 mod jobs;
+mod joining;
 mod saturation;
 mod session;
 mod signals;

@@ -1,0 +1,74 @@
+//! Whether a run or its machine is to blame for a failure. A machine may be, as when its disk is full, so the run is tried on
+//! others first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use miette::miette;
+
+use super::LONGEST_OUTAGE;
+use super::board::Board;
+use super::member::Member;
+use crate::child::Setback;
+use crate::display::warn;
+use crate::failure::Failure;
+use crate::remote::protocol::RunName;
+
+/// A run has failed once it has done so on all machines, or on this many sound ones.
+const SOUND_HOSTS_TRIED: usize = 3;
+/// Or on this many, if every machine has just failed a run.
+const SUSPECTS_TRIED: usize = 10;
+
+/// Where a run has failed, and how many of those machines were sound.
+pub(super) struct Failures {
+    pub hosts: BTreeSet<usize>,
+    sound: usize,
+    since: Duration,
+}
+
+impl Board {
+    /// Whether a machine on which a run has not failed passes a `test`.
+    fn any_untried(&self, failures: &Failures, test: impl Fn(&Member) -> bool) -> bool {
+        self.members.iter().enumerate().any(|(host, member)| test(member) && !failures.hosts.contains(&host))
+    }
+
+    /// Whether such a machine answers, or may yet come back or join.
+    pub fn has_untried(&self, failures: &Failures) -> bool {
+        let is_recent = |time: Duration| self.now - time < LONGEST_OUTAGE;
+        self.settings.is_listening && is_recent(failures.since)
+            || self
+                .any_untried(failures, |it| it.link.is_some() || !it.has_another_build && is_recent(it.heard))
+    }
+
+    /// Whether a run has failed on all machines that take runs now, and waits for another. Other runs may go before it.
+    pub fn awaits_a_host(&self, run: &RunName) -> bool {
+        self.failures.get(run).is_some_and(|failures| {
+            !self.any_untried(failures, |it| it.link.is_some() && !it.is_resting(self.now))
+                && self.has_untried(failures)
+        })
+    }
+
+    pub fn judge_failure(&mut self, run: &RunName, host: usize, why: &str) -> Setback {
+        let others = || self.links().filter(|link| link.0 != host).map(|(other, _)| &self.members[other]);
+        let (member, is_any_sound) = (&self.members[host], others().any(|other| !other.is_suspect()));
+        // Among a thousand machines, three new ones may well be unfit.
+        let is_proven = member.has_finished_a_run || !others().any(|other| other.has_finished_a_run);
+        let is_short = Failure::Other(miette!("{why}")).shortage().is_some();
+        let (was_suspect, name) = (member.is_suspect(), member.name.clone());
+        self.members[host].note_failure(self.now, is_any_sound);
+        let first = Failures { hosts: BTreeSet::new(), sound: 0, since: self.now };
+        let mut failures = self.failures.remove(run).unwrap_or(first);
+        failures.sound += usize::from(failures.hosts.insert(host) && !was_suspect && is_proven && !is_short);
+        if failures.sound >= SOUND_HOSTS_TRIED
+            || failures.hosts.len() >= SUSPECTS_TRIED && !is_any_sound
+            || !self.has_untried(&failures)
+        {
+            return Setback::Failed(format!("on {name}: {why}"));
+        }
+        self.failures.insert(run.clone(), failures);
+        if !was_suspect {
+            warn(&format!("A run failed on {name}, and is tried elsewhere: {why}"));
+        }
+        Setback::HostFailed
+    }
+}

@@ -1,0 +1,77 @@
+//! The files that a scenario names, each fetched once for all of a machine's runs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use warpsim_runtime::Job;
+use warpsim_store::{held, own, sync_and_close};
+
+use super::errand::Work;
+use crate::remote::lock;
+use crate::remote::protocol::{Assignment, Keeper, Report};
+use crate::remote::shelf::{self, Answer, Ask, Key, Request};
+
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+type Files = Arc<BTreeMap<String, String>>;
+
+/// The sets of files that jobs hold. One run fetches at a time, and the others wait for it.
+#[derive(Default)]
+pub(super) struct Inputs(Mutex<HashMap<Key, Files>>);
+
+impl Work {
+    /// The job with its files. Unless the study is trusted, the large ones are on this machine's shelf, whatever it says.
+    pub(super) fn complete(&mut self, assignment: &Assignment) -> io::Result<Job> {
+        let shop = self.shop.clone();
+        let (mut sets, mut job) = (lock(&shop.inputs.0), assignment.job.clone());
+        if let Some(key) = assignment.files {
+            if !sets.contains_key(&key) {
+                let packed = own::read(&self.fetch(key)?)?;
+                let plain = lz4_flex::block::decompress_size_prepended(&packed).map_err(io::Error::other)?;
+                sets.insert(key, postcard::from_bytes(&plain).map_err(io::Error::other)?);
+            }
+            job.files = sets[&key].clone();
+        }
+        for (name, place) in &mut job.large_files {
+            if !(shop.trusts_study && Path::new(place).is_file()) {
+                let key = assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
+                *place = held::name_of(&self.fetch(*key)?).to_string_lossy().into_owned();
+            }
+        }
+        Ok(job)
+    }
+
+    fn fetch(&mut self, key: Key) -> io::Result<PathBuf> {
+        let (shelf, study) = (self.shop.shelf.clone(), self.post().study);
+        let file = shelf.input(key);
+        let draft = file.with_extension("part");
+        let mut get = |ask: &mut Ask| {
+            let mut open = shelf.begin(&draft)?;
+            let fetched = shelf::get(ask, None, key, &mut open).and_then(|()| sync_and_close(open));
+            fetched.and_then(|()| fs::rename(&draft, &file)).inspect_err(|_| _ = fs::remove_file(&draft))
+        };
+        let mut outcome = Ok(());
+        if !file.exists() {
+            outcome = self.await_source(key).and_then(|source| match self.visit(&source, &mut get) {
+                Err(_) if source != Keeper::Study => self.visit(&Keeper::Study, get),
+                outcome => outcome,
+            });
+        }
+        study.send(&Report::Fetched(outcome.is_ok().then_some(key)));
+        outcome.map(|()| file)
+    }
+
+    fn await_source(&mut self, key: Key) -> io::Result<Keeper> {
+        while !self.is_called_off() {
+            match self.ask_study(Request::Source(key))? {
+                Answer::Source(Some(source)) => return Ok(source),
+                _ => std::thread::sleep(ASK_AGAIN),
+            }
+        }
+        Err(io::ErrorKind::Interrupted.into())
+    }
+}

@@ -1,0 +1,280 @@
+//! `warpsim join`: a machine makes the runs that it is dealt, and sends their files back.
+//!
+//! A run's folder stays until the study says that it has the files. So an interrupted run resumes from its checkpoint, and
+//! one that had finished is not computed again. A machine that has called the study goes on with its runs while that is away.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `uplink` | reaches the study, and hears it |
+//! | `errand` | sees one run through |
+//! | `copying` | puts its checkpoints on shelves, and takes one down |
+//! | `inputs` | fetches the files that its scenario names |
+
+mod copying;
+mod errand;
+mod inputs;
+mod uplink;
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use errand::{Errand, Message, Post};
+use inputs::Inputs;
+use miette::miette;
+use uplink::Event;
+use warpsim_cluster::Error;
+use warpsim_model::Bytes;
+use warpsim_run_folder::{LOCK, Lock, Publication, write_atomically};
+use warpsim_store::held;
+use warpsim_transport::{Credentials, Line, Secret};
+
+use super::protocol::{Hello, Login, Order, Report, RunName};
+use super::shelf::Shelf;
+use super::wire::Wire;
+use super::{DEALT, shared_secret};
+use crate::arguments::wall_time;
+use crate::child::folder_flag;
+use crate::failure::{Failure, While};
+use crate::preemption::StopSignals;
+use crate::scheduler::{self, Resources};
+use crate::{directory, display};
+
+/// What a study that logs in gives as its address.
+pub(super) const BY_LOGIN: &str = "-";
+/// How often a machine looks for signals.
+const TICK: Duration = Duration::from_millis(200);
+/// It syncs this file so often. A machine whose disk hangs thus falls silent, and its runs go elsewhere.
+const PROBE: (&str, Duration) = (".probe", Duration::from_secs(5));
+/// Other machines call it at the first of these that is free, or else at any.
+const PORTS: std::ops::Range<u16> = 7440..7456;
+
+#[derive(Args)]
+pub struct JoinFlags {
+    /// The machine and the port at which the sweep listens
+    #[arg(value_name = "NAME:PORT")]
+    address: String,
+
+    /// The folder for the runs under way. Nothing is read or written outside it
+    #[arg(long, value_name = "DIR", default_value = DEALT)]
+    out: PathBuf,
+
+    /// Worker processes of all its runs together [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+
+    /// The memory that all its runs together may be expected to need [default: what is free]
+    #[arg(long, value_name = "SIZE")]
+    total_memory: Option<Bytes>,
+
+    /// How long to wait for a sweep that does not answer, before giving up
+    #[arg(long, value_name = "WALL", default_value = "10m", value_parser = wall_time)]
+    patience: Duration,
+
+    // It keeps runs from ending before a test has struck. Turn it on only in fault tests. See journal/fault-findings.md.
+    /// For testing: give each run of packets this --pause-file
+    #[arg(long, value_name = "FILE", hide = true)]
+    pause_file: Option<PathBuf>,
+}
+
+/// What all of a machine's runs use.
+struct Workshop {
+    folder: PathBuf,
+    shelf: Arc<Shelf>,
+    inputs: Inputs,
+    credentials: Credentials,
+    /// Whether the study has logged in here. It may then name files of this machine, as its user could.
+    trusts_study: bool,
+    /// For runs of packets.
+    own_flags: Vec<OsString>,
+}
+
+struct Machine {
+    shop: Arc<Workshop>,
+    id: u64,
+    resources: Resources,
+    port: Option<u16>,
+    study: Option<Arc<Wire>>,
+    errands: BTreeMap<RunName, Errand>,
+    /// Once it is to exit, as soon as its runs have stopped.
+    outcome: Option<Result<(), Failure>>,
+}
+
+pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
+    let trusts_study = flags.address == BY_LOGIN;
+    let (events, folder, secret, _lock) = if trusts_study { be_started()? } else { call(flags)? };
+    let signals = StopSignals::catch()?;
+    signals.catch_interrupt()?;
+    let (shelf, credentials) = (Shelf::inside(&folder), Credentials::derive(&secret));
+    let port = open_shelf(&shelf, &credentials);
+    let own_flags = flags.pause_file.iter().map(|file| folder_flag("--pause-file", file)).collect();
+    let shop = Workshop { folder, shelf, inputs: Inputs::default(), credentials, trusts_study, own_flags };
+    let resources = Resources {
+        cores: flags.workers.map_or_else(scheduler::cores, usize::from),
+        memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
+    };
+    let (id, errands) = (warpsim_transport::random(), BTreeMap::new());
+    let mut machine = Machine { shop: shop.into(), id, resources, port, study: None, errands, outcome: None };
+
+    let mut last_probe = Instant::now();
+    while !(signals.is_urgent() || machine.outcome.is_some() && machine.errands.is_empty()) {
+        match events.recv_timeout(if machine.outcome.is_some() { crate::child::TICK } else { TICK }) {
+            Ok(event) => machine.note(event),
+            Err(RecvTimeoutError::Disconnected) => std::thread::sleep(crate::child::TICK),
+            Err(RecvTimeoutError::Timeout) => {}
+        }
+        if signals.strongest().is_some() {
+            machine.leave(Ok(()));
+        }
+        machine.errands.retain(|_, errand| !errand.is_over());
+        if last_probe.elapsed() >= PROBE.1 {
+            _ = write_atomically(&machine.shop.folder, PROBE.0, b"");
+            last_probe = Instant::now();
+        }
+    }
+    machine.tidy();
+    machine.outcome.unwrap_or(Ok(()))
+}
+
+/// What the study says, and the folder, the secret and the folder's lock.
+type Beginning = (Receiver<Event>, PathBuf, Secret, Lock);
+
+fn be_started() -> Result<Beginning, Failure> {
+    let (Login { folder, secret }, events, is_gone) = uplink::answer_login()?;
+    let folder = directory::hold(folder.as_ref())?;
+    // An earlier process may still be stopping its runs here. It is waited for as long as the study waits for this one.
+    loop {
+        match warpsim_cluster::lock(&folder, true) {
+            Err(Error::Busy(_)) if !is_gone() => {}
+            lock => return Ok((events, folder, secret, lock?)),
+        }
+    }
+}
+
+fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
+    if !flags.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()) {
+        let help = "give the port of the sweep's --listen too, as in head:7400";
+        return Err(Failure::BadInput(miette!(help = help, "{} is no name:port", flags.address)));
+    }
+    let secret = shared_secret()?;
+    let folder = directory::hold(&std::path::absolute(&flags.out).while_("finding --out")?)?;
+    let lock = warpsim_cluster::lock(&folder, true)?;
+    let events = uplink::keep_calling(flags.address.clone(), &secret, flags.patience).while_("starting")?;
+    Ok((events, folder, secret, lock))
+}
+
+/// Returns its port. A machine can do without one.
+fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials) -> Option<u16> {
+    let listen = |address: IpAddr, port| {
+        let shelf = shelf.clone();
+        Line::listen((address, port).into(), credentials, move |line| shelf.clone().serve(line)).ok()
+    };
+    let addresses = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
+    let found =
+        PORTS.chain([0]).find_map(|port| addresses.into_iter().find_map(|address| listen(address, port)));
+    found.map(|address| address.port())
+}
+
+impl Machine {
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::Linked(_) if self.outcome.is_some() => {}
+            Event::Linked(wire) => {
+                wire.send(&self.hello());
+                self.study = Some(wire);
+            }
+            Event::Order(order) => self.obey(order),
+            Event::Unlinked => {
+                self.study = None;
+                self.errands.values().for_each(|errand| errand.tell(Message::Unlinked));
+            }
+            Event::GivenUp(outcome) => self.leave(outcome),
+        }
+    }
+
+    fn hello(&self) -> Hello {
+        let folders = RunName::all_in(&self.shop.folder);
+        let under_way = folders.iter().filter_map(|run| {
+            let is_finished = || Publication::is_in(&run.inside(&self.shop.folder));
+            let finished = || is_finished().then_some(Resources { cores: 1, memory: Bytes(1) });
+            Some((run.clone(), self.errands.get(run).and_then(Errand::resources).or_else(finished)?))
+        });
+        Hello {
+            id: self.id,
+            name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            resources: self.resources,
+            port: self.port,
+            under_way: under_way.collect(),
+            copies: self.shop.shelf.copies(),
+            folders,
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        let Some(study) = self.study.clone() else { return };
+        let tell = |run: &RunName, message| self.errands.get(run).map(|errand| errand.tell(message));
+        match order {
+            Order::Ping => {
+                study.send(&Report::Pong(self.errands.values().filter_map(Errand::progress).collect()))
+            }
+            // The study deals it again once this machine has gone.
+            Order::Start { .. } if self.outcome.is_some() => {}
+            Order::Start { ticket, assignment, resources, copies } => {
+                let (run, post) = (ticket.run.clone(), Post { study, ticket });
+                if !self.errands.get(&run).is_some_and(|errand| errand.report_to(&post)) {
+                    let former = self.errands.remove(&run);
+                    let errand = Errand::start(&self.shop, former, post, (*assignment, resources), copies);
+                    self.errands.extend(errand.map(|errand| (run, errand)));
+                }
+            }
+            Order::Copy(ticket, keepers) => _ = tell(&ticket.run, Message::Copy(keepers)),
+            Order::Answer(ticket, answer) => _ = tell(&ticket.run, Message::Answer(ticket.number, answer)),
+            Order::Preempt(run) => _ = tell(&run, Message::Preempt),
+            Order::Abandon(run) => _ = tell(&run, Message::Abandon),
+            Order::Discard(run) => self.discard(run),
+            Order::Forget(run) => self.shop.shelf.forget(&run),
+            Order::Leave { is_over } => {
+                if is_over || self.shop.trusts_study {
+                    self.leave(Ok(()));
+                } else {
+                    self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
+                    display::warn("The sweep has stopped before its end, and is waited for.");
+                    study.close();
+                }
+            }
+        }
+    }
+
+    fn discard(&mut self, run: RunName) {
+        let former = self.errands.remove(&run);
+        let errand = Errand::discard(&self.shop, former, run.clone());
+        self.errands.extend(errand.map(|errand| (run, errand)));
+    }
+
+    /// Stops all runs at checkpoints.
+    fn leave(&mut self, outcome: Result<(), Failure>) {
+        if self.outcome.is_none() {
+            self.outcome = Some(outcome);
+            self.study.iter().for_each(|study| study.send(&Report::Leaving));
+            self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
+        }
+    }
+
+    fn tidy(&self) {
+        let Workshop { folder, shelf, trusts_study, .. } = &*self.shop;
+        shelf.tidy();
+        if RunName::all_in(folder).is_empty() {
+            [PROBE.0, LOCK].iter().for_each(|name| _ = fs::remove_file(folder.join(name)));
+            // After a login, also the folder of all hosts, and the study's own if it is only here for those.
+            let levels = if *trusts_study { 3 } else { 1 };
+            held::name_of(folder).ancestors().take(levels).for_each(|it| _ = fs::remove_dir(it));
+        }
+    }
+}

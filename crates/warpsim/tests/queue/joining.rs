@@ -1,0 +1,272 @@
+//! Sweeps that machines join by themselves.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use serde_json::Value;
+
+use crate::hosts::{assert_is_one_machines, await_running, workdir};
+use crate::session::{Session, WARPSIM, Workdir, eventually, of_type};
+
+const SECRET: &str = "q3Zr8LxT0bVw5KpN2mYdHg";
+const JOB: &str = r#"kind = "collective", operation = "allreduce", size = "64KiB""#;
+/// Runs are held back here, in picoseconds.
+const PAUSE: u64 = 5_000_000;
+
+fn command(workdir: &Workdir, words: &str) -> Command {
+    let mut command = crate::hosts::command(workdir, words);
+    command.env("WARPSIM_SECRET", SECRET).process_group(0);
+    command
+}
+
+fn shell(workdir: &Workdir, line: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", line]).current_dir(workdir.path("")).env("WARPSIM_SECRET", SECRET);
+    shell
+}
+
+/// The sweep, and its address.
+fn listen(workdir: &Workdir, address: &str, flags: &str) -> (Session, String) {
+    let mut sweep = Session::start(command(
+        workdir,
+        &format!("sweep design.toml --json --out out --listen {address} {flags}"),
+    ));
+    let line = sweep.wait_for(|line| line["type"] == "listening");
+    (sweep, line["address"].as_str().unwrap().into())
+}
+
+/// It has one worker, and starts in another folder, so it can't read the scenario's files.
+fn machine(workdir: &Workdir, address: &str, name: &str, pause_file: &str) -> Command {
+    let [folder, pause_file] = [name, pause_file].map(|name| workdir.path(name).display().to_string());
+    let mut command =
+        command(workdir, &format!("join {address} --workers 1 --out {folder} --pause-file {pause_file}"));
+    command.current_dir("/");
+    command
+}
+
+fn join(workdir: &Workdir, address: &str, name: &str) -> Session {
+    Session::start(machine(workdir, address, name, "pause_file"))
+}
+
+fn signal(machine: &Session, signal: Signal) {
+    kill_process_group(Pid::from_child(&machine.child), signal).unwrap();
+}
+
+/// The files of this name in the subfolders of a folder.
+fn files_in(workdir: &Workdir, folder: &str, name: &str) -> Vec<Vec<u8>> {
+    let runs = fs::read_dir(workdir.path(folder)).into_iter().flatten().flatten();
+    runs.filter_map(|run| fs::read(run.path().join(name)).ok()).collect()
+}
+
+fn committed(line: &Value) -> u64 {
+    line["running"][0]["committed_ps"].as_u64().unwrap_or(0)
+}
+
+/// Has the only run go on on a new machine, which holds it back at the very start, and checks that it is further on than that.
+fn assert_goes_on_elsewhere(workdir: &Workdir, mut sweep: Session) {
+    sweep.wait_for(|line| line["type"] == "run_started");
+    assert!(committed(&sweep.wait_for(|line| committed(line) > 0)) >= PAUSE, "it began again");
+    fs::remove_file(workdir.path("at_the_start")).unwrap();
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(workdir, "--seeds 1");
+    assert!(!workdir.path("out/dealt").exists());
+}
+
+fn join_held_at_the_start(workdir: &Workdir, address: &str, name: &str) -> Session {
+    fs::write(workdir.path("at_the_start"), "1ns").unwrap();
+    Session::start(machine(workdir, address, name, "at_the_start"))
+}
+
+/// Waits until a shelf has the checkpoint at the pause. The run has then made a later one, and another copy.
+fn await_copy(workdir: &Workdir, sweep: &mut Session, shelf: &str) {
+    sweep.wait_for(|line| committed(line) >= PAUSE);
+    for _ in 0..2 {
+        let before = files_in(workdir, shelf, "contents");
+        eventually(|| files_in(workdir, shelf, "contents").iter().any(|copy| !before.contains(copy)));
+    }
+}
+
+#[test]
+fn machines_that_join_give_one_machines_sweep_get_the_longest_runs_first_and_keep_nothing() {
+    let (workdir, flags) = (workdir(0), "--vary traffic.0.messages=40,400,120 --seeds 4");
+    // It is large enough for machines to pass it on to each other.
+    let remarks = String::from_iter(
+        (0..9000u64).map(|nth| format!("# {:x}\n", nth.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+    );
+    fs::write(workdir.path("ring.csv"), workdir.read("ring.csv") + &remarks).unwrap();
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let machines = ["a", "b", "c"].map(|name| {
+        let machine = join(&workdir, &address, name);
+        assert_eq!(
+            sweep.wait_for(|line| line["type"] == "run_started")["values"]["traffic.0.messages"],
+            "400"
+        );
+        machine
+    });
+    workdir.release();
+    let (status, lines) = sweep.finish();
+    assert_eq!((status, of_type(&lines, "run_started").len()), (Some(0), 9));
+    assert_is_one_machines(&workdir, flags);
+    assert_eq!(machines.map(|machine| machine.finish().0), [Some(0); 3]);
+    assert!(["a", "b", "c", "out/dealt"].iter().all(|folder| !workdir.path(folder).exists()));
+}
+
+#[test]
+fn a_killed_machines_run_goes_on_from_the_sweeps_copy_of_its_checkpoint() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1 --checkpoint-every 200ms");
+    let first = join(&workdir, &address, "a");
+    await_copy(&workdir, &mut sweep, "out/dealt/shelf");
+    signal(&first, Signal::KILL);
+    let _second = join_held_at_the_start(&workdir, &address, "b");
+    assert_goes_on_elsewhere(&workdir, sweep);
+}
+
+#[test]
+fn when_copies_are_too_many_for_the_sweep_they_are_kept_by_machines_even_while_it_is_dead() {
+    let (workdir, flags) = (workdir(0), "--seeds 1 --checkpoint-every 200ms --checkpoint-traffic 1B");
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let first = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    let _keeper = join_held_at_the_start(&workdir, &address, "b");
+    await_copy(&workdir, &mut sweep, "b/shelf");
+    drop(sweep);
+    signal(&first, Signal::KILL);
+    _ = fs::remove_dir_all(workdir.path("out/dealt"));
+    assert_goes_on_elsewhere(&workdir, listen(&workdir, &address, flags).0);
+}
+
+#[test]
+fn a_machine_that_is_told_to_end_hands_its_checkpoint_over() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1 --checkpoint-every 1h");
+    let first = join(&workdir, &address, "a");
+    sweep.wait_for(|line| line["running"][0]["time_ps"].as_u64() >= Some(PAUSE));
+    kill_process(Pid::from_child(&first.child), Signal::TERM).unwrap();
+    assert_eq!(first.finish().0, Some(0));
+    let _second = join_held_at_the_start(&workdir, &address, "b");
+    assert_goes_on_elsewhere(&workdir, sweep);
+}
+
+#[test]
+fn machines_finish_their_runs_while_the_sweep_is_dead_and_none_is_computed_again() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 4");
+    let machines = ["a", "b"].map(|name| join(&workdir, &address, name));
+    await_running(&mut sweep, 2);
+    drop(sweep);
+    workdir.release();
+    let finished = |name| ["a", "b"].map(|folder| files_in(&workdir, folder, name)).concat();
+    eventually(|| finished("result.json").len() == 2);
+    let timings = finished("run.json");
+    assert_eq!(listen(&workdir, &address, "--seeds 4").0.finish().0, Some(0));
+    assert!(timings.iter().all(|timing| files_in(&workdir, "out/runs", "run.json").contains(timing)));
+    assert_is_one_machines(&workdir, "--seeds 4");
+    assert_eq!(machines.map(|machine| machine.finish().0), [Some(0); 2]);
+}
+
+#[test]
+fn a_frozen_machines_run_goes_elsewhere_and_the_machine_works_again_when_it_wakes() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 3");
+    let frozen = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    signal(&frozen, Signal::STOP);
+    sweep.wait_for(|line| line["machines"] == 0);
+    let _other = join(&workdir, &address, "b");
+    await_running(&mut sweep, 1);
+    signal(&frozen, Signal::CONT);
+    sweep.wait_for(|line| line["machines"] == 2);
+    workdir.release();
+    let (status, lines) = sweep.finish();
+    assert_eq!((status, of_type(&lines, "run_ended").len(), frozen.finish().0), (Some(0), 3, Some(0)));
+    assert_is_one_machines(&workdir, "--seeds 3");
+}
+
+#[test]
+fn an_idle_machine_takes_the_last_run_over_from_one_that_answers_and_hardly_gets_on() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let _slow = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    let _idle = Session::start(machine(&workdir, &address, "b", "no_file"));
+    let (status, lines) = sweep.finish();
+    assert_eq!((status, &of_type(&lines, "run_challenged")[0]["host"]), (Some(0), &1.into()));
+    assert_is_one_machines(&workdir, "--seeds 1");
+}
+
+#[test]
+fn machines_that_can_write_no_table_fail_no_run_though_they_join_first() {
+    let workdir = workdir(0);
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 3");
+    let _full = ["a", "b"].map(|name| {
+        Session::start(shell(
+            &workdir,
+            &format!("ulimit -f 2; exec {WARPSIM} join {address} --workers 1 --out {name}"),
+        ))
+    });
+    (0..6).for_each(|_| _ = sweep.wait_for(|line| line["type"] == "run_started"));
+    let _sound = join(&workdir, &address, "c");
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 3");
+}
+
+#[test]
+fn a_machine_with_another_secret_or_build_is_told_so_and_gets_no_run() {
+    let workdir = workdir(0);
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let hash = env!("WARPSIM_SOURCE_HASH");
+    let other = String::from_iter(hash.chars().rev());
+    let rebuild = format!("LC_ALL=C sed s/{hash}/{other}/g {WARPSIM} > other; chmod +x other; exec ./other");
+    for (start, words) in
+        [(format!("WARPSIM_SECRET=7{SECRET} exec {WARPSIM}"), "another secret"), (rebuild, "another build")]
+    {
+        let output =
+            shell(&workdir, &format!("{start} join {address}")).stderr(Stdio::piped()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains(words), "{}: {said}", output.status);
+    }
+    let _fit = join(&workdir, &address, "a");
+    assert_eq!(sweep.wait_for(|line| line["type"] == "run_started")["host"], 0);
+    assert_eq!(sweep.finish().0, Some(0));
+}
+
+#[test]
+fn a_sweep_that_listens_passes_on_no_flag_that_names_a_file() {
+    let workdir = workdir(0);
+    let output = command(&workdir, "sweep design.toml --seeds 1 --listen 127.0.0.1:0 -- --store copies")
+        .output()
+        .unwrap();
+    assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("--store"));
+}
+
+#[test]
+fn machines_that_join_serve_the_estimates_and_then_the_finalists() {
+    let (workdir, flags) =
+        (workdir(0), "--vary links.bandwidth=50Gbps,100Gbps,200Gbps --fidelity flow --refine 2");
+    let design = workdir
+        .read("design.toml")
+        .replace("kind = \"uniform\", messages = 40, size = \"4KiB\", load = 0.2", JOB);
+    fs::write(workdir.path("design.toml"), design).unwrap();
+    let (sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let _machine = join(&workdir, &address, "a");
+    let (status, lines) = sweep.finish();
+    assert_eq!((status, of_type(&lines, "run_started").len()), (Some(0), 5));
+    assert!(
+        command(&workdir, &format!("sweep design.toml --out local {flags}"))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    assert_eq!(workdir.read("out/ranking.json"), workdir.read("local/ranking.json"));
+}
