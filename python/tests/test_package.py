@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -259,6 +260,16 @@ def test_a_run_and_a_sweep_of_an_earlier_release_open_whole(design, tmp_path):
     with pytest.warns(UserWarning, match="Another release"):
         pandas.testing.assert_frame_equal(warpsim.sweep(scenario, **arguments)[table.columns], table)
         assert list(warpsim.sweep(scenario, summary=True, **arguments)["seeds"]) == [2]
+
+
+def test_a_machine_can_join_a_sweep(design, monkeypatch):
+    monkeypatch.setenv("WARPSIM_SECRET", "q3Zr8LxT0bVw5KpN2mYdHg")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    with subprocess.Popen([warpsim.program.locate(), "join", address, "--patience=60s"]) as machine:
+        dealt = warpsim.sweep(design, seeds=2, out="dealt-out", listen=address)
+    assert machine.returncode == 0
+    assert list(dealt["digest"]) == list(warpsim.sweep(design, seeds=2)["digest"])
 
 
 def test_runs_sweeps_and_searches_take_hosts(design):

@@ -2,7 +2,6 @@
 
 import hashlib
 import itertools
-import json
 import re
 import shutil
 import tempfile
@@ -14,57 +13,10 @@ from typing import Any
 
 import pandas
 
-from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
+from .errors import BadInput, Error, ImpossibleState
 from .program import execute, locate
+from .runs import Run, UnmetExpectation, read_json
 from .scenario import Scenario, StrPath, to_toml
-
-
-class Run:
-    """A run's folder. Each of its tables is a data frame: `run.links`, `run.messages` and so on."""
-
-    def __init__(self, folder: StrPath) -> None:
-        self.folder = Path(folder).resolve()
-
-    @property
-    def result(self) -> dict[str, Any]:
-        """result.json, or partial.json if the run has stopped at `until`."""
-        result, partial = self.folder / "result.json", self.folder / "partial.json"
-        if (self.folder / "estimate.json").exists() and not result.exists():
-            raise Error(f"{self.folder} has a flow estimate, and no result; read its `estimate`")
-        return _read(partial if partial.exists() and not result.exists() else result)
-
-    @property
-    def estimate(self) -> dict[str, Any]:
-        """estimate.json, which a run with `fidelity="flow"` has in place of a result."""
-        return _read(self.folder / "estimate.json")
-
-    @property
-    def account(self) -> dict[str, Any]:
-        """run.json: how the simulation went."""
-        return _read(self.folder / "run.json")
-
-    @property
-    def tables(self) -> list[str]:
-        """The names of its tables."""
-        return sorted(file.stem for file in self.folder.glob("tables/*.parquet"))
-
-    def __getattr__(self, name: str) -> pandas.DataFrame:
-        if name.startswith("_"):
-            raise AttributeError(name)
-        if name not in self.tables:
-            raise AttributeError(
-                f"the run has no table {name}, only {self.tables}; output.records adds others"
-            )
-        return pandas.read_parquet(self.folder / f"tables/{name}.parquet")
-
-    def __dir__(self) -> list[str]:
-        return [*super().__dir__(), *self.tables]
-
-    def __fspath__(self) -> str:
-        return str(self.folder)
-
-    def __repr__(self) -> str:
-        return f"Run({str(self.folder)!r})"
 
 
 def check(scenario: Scenario) -> dict[str, Any]:
@@ -120,7 +72,7 @@ def run(
             if out is not None or not (is_taken and Path(folder).exists()):
                 raise
         except ImpossibleState as error:
-            error.diagnostic = _read(Path(folder, "diagnostic.json"))
+            error.diagnostic = read_json(Path(folder, "diagnostic.json"))
             raise
         except UnmetExpectation as error:
             error.run = Run(folder)
@@ -154,6 +106,7 @@ def sweep(
     workers: int | None = None,
     hosts: StrPath | None = None,
     launch: str | None = None,
+    listen: int | str | None = None,
     flags: Sequence[str] = (),
     progress: bool | None = None,
 ) -> pandas.DataFrame:
@@ -161,7 +114,8 @@ def sweep(
 
     A key's values are a list, or text as for `--vary`, such as "0.1:0.9:0.1". `designs` are overrides by name, or
     a file of them. The frame's `attrs["folder"]` is the sweep's folder, which by default is its own, in NAME-sweeps.
-    With a `hosts` file, the runs are dealt out to its machines, which `launch` reaches.
+    With a `hosts` file, the runs are dealt out to its machines, which `launch` reaches. With `listen`, a port or
+    an "address:port", they are dealt to machines that run `warpsim join` too.
 
     The arguments from `fidelity` to `dry_run` are the flags of a search. Its `attrs` then have the `findings`, the
     `finalists` and what was `skipped`. A `dry_run` returns the runs that are still to do, with their `expected_core_s`.
@@ -189,7 +143,7 @@ def sweep(
             named = None if designs is None else Path(designs).read_bytes()
             out = _own_folder(scenario, "sweeps", [axes, seeds, named, _deciding(flags) + _keeping(flags)])
         arguments = _arguments(
-            scenario, out=out, workers=workers, hosts=hosts, launch=launch, seeds=seeds, designs=designs
+            scenario, out=out, workers=workers, hosts=hosts, launch=launch, listen=listen, seeds=seeds, designs=designs
         )
         table = execute("sweep", [*arguments, *axes, *flags], progress)
     if table["type"] == "dry_run":
@@ -228,12 +182,15 @@ def saturate(
     workers: int | None = None,
     hosts: StrPath | None = None,
     launch: str | None = None,
+    listen: int | str | None = None,
 ) -> dict[str, Any]:
     """Finds the `load` at which the first traffic entry saturates, or the `rate` that an inference job can serve.
     It returns saturation.json, with `curve` as a frame."""
     if out is None:
         out = _own_folder(scenario, "saturations", [messages])
-    arguments = _arguments(scenario, out=out, messages=messages, workers=workers, hosts=hosts, launch=launch)
+    arguments = _arguments(
+        scenario, out=out, messages=messages, workers=workers, hosts=hosts, launch=launch, listen=listen
+    )
     answer = execute("saturate", arguments)
     keys = ("load", "rate", "low", "high", "within_expectations", "notes")
     return {key: answer[key] for key in keys if key in answer} | {"curve": pandas.json_normalize(answer["curve"])}
@@ -285,7 +242,7 @@ def _warn_if_past(run: Run, options: Sequence[str]) -> None:
 
 def _folder_of(table: pandas.DataFrame) -> Path:
     folder = Path(table.attrs["folder"])
-    if " ".join(run["folder"] for run in _read(folder / "sweep.json")["runs"]) != table.attrs["runs"]:
+    if " ".join(run["folder"] for run in read_json(folder / "sweep.json")["runs"]) != table.attrs["runs"]:
         raise BadInput(f"{folder} now holds another sweep than this table's; give each its own `out`")
     return folder
 
@@ -323,7 +280,3 @@ def _arguments(scenario: Scenario, **options: object) -> list[str]:
 
 def _options(**options: object) -> list[str]:
     return [f"--{name}={value}" for name, value in options.items() if value is not None]
-
-
-def _read(file: Path) -> dict[str, Any]:
-    return dict(json.loads(file.read_text(encoding="utf-8")))

@@ -1,10 +1,7 @@
 """The program's exit statuses, as exceptions."""
 
 import re
-from typing import TYPE_CHECKING, Any
-
-if TYPE_CHECKING:
-    from .commands import Run
+from typing import Any
 
 
 class Error(Exception):
@@ -25,9 +22,3 @@ class ImpossibleState(Error):
     """The design has a bug. For a single run, `diagnostic` is its diagnostic.json."""
 
     diagnostic: dict[str, Any] | None = None
-
-
-class UnmetExpectation(Error):
-    """A run has a result, which misses some of the scenario's `[[expect]]`. `run` is that run."""
-
-    run: "Run | None" = None

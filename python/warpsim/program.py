@@ -12,7 +12,8 @@ from typing import Any
 
 from tqdm.auto import tqdm
 
-from .errors import BadInput, Error, ImpossibleState, UnmetExpectation
+from .errors import BadInput, Error, ImpossibleState
+from .runs import UnmetExpectation
 
 BAR = "{desc} {percentage:3.0f}%|{bar}| {elapsed}<{remaining}"
 

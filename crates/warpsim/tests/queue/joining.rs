@@ -11,7 +11,7 @@ use crate::hosts::{assert_is_one_machines, await_running, workdir};
 use crate::session::{Session, WARPSIM, Workdir, eventually, of_type};
 
 const SECRET: &str = "q3Zr8LxT0bVw5KpN2mYdHg";
-const JOB: &str = r#"kind = "collective", operation = "allreduce", size = "64KiB""#;
+const JOB: &str = r#"kind = "allreduce", size = "64KiB""#;
 /// Runs are held back here, in picoseconds.
 const PAUSE: u64 = 5_000_000;
 
