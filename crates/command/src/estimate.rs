@@ -69,7 +69,7 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
     }
 }
 
-fn contents(summary: &Summary, job: &Job) -> Value {
+pub(crate) fn contents(summary: &Summary, job: &Job) -> Value {
     let mut estimate = json!({ "fidelity": "flow", MODEL_VERSION: job.version });
     summary.json.iter().for_each(|(key, value)| estimate[key] = value.clone());
     add_warnings(&mut estimate, job);

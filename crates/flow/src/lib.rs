@@ -58,4 +58,8 @@ impl Estimator for Flows {
         let view = self.view();
         Ok(summary::of(view, view.screen().unwrap_or_default(), run::run(view)?))
     }
+
+    fn blank(&self) -> Option<Summary> {
+        Some(summary::blank(self.view()))
+    }
 }

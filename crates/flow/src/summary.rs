@@ -65,14 +65,19 @@ fn hedged(line: &str) -> Option<String> {
         .then(|| format!("{label}about {value}"))
 }
 
+/// That of a run in which nothing happens, which has all the figures.
+pub fn blank(view: View) -> Summary {
+    let entries = view.traffic.iter().map(|_| Progress::default()).collect();
+    of(view, Screening::default(), Ending { entries, hangs: false, warnings: Vec::new() })
+}
+
 /// Refuses an expectation of what an estimate does not have.
 pub fn check_expectations(view: View) -> Result<(), Invalid> {
     let mut figures = view.expected_figures().enumerate().peekable();
     if figures.peek().is_none() {
         return Ok(());
     }
-    let entries = view.traffic.iter().map(|_| Progress::default()).collect();
-    let blank = of(view, Screening::default(), Ending { entries, hangs: false, warnings: Vec::new() }).json;
+    let blank = blank(view).json;
     let is_absent = |figure: &str| {
         let mut steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
         steps.try_fold(&blank["network"], warpsim_model::expectation::part_of).is_none()

@@ -101,6 +101,18 @@ pub trait Inputs {
         bytes.into()
     }
 
+    /// The same for so many bytes that need never be in memory together. `write` may be called more than once.
+    fn share_written(
+        &mut self,
+        key: &str,
+        path: &str,
+        size: usize,
+        write: &dyn Fn(&mut dyn std::io::Write) -> std::io::Result<()>,
+    ) -> std::io::Result<SharedBytes> {
+        let mut bytes = Vec::with_capacity(size);
+        write(&mut bytes).map(|()| self.share_compiled(key, path, bytes))
+    }
+
     /// What has been [shared](Self::share_compiled) for `key` on this host, if anything.
     fn compiled(&mut self, _key: &str) -> std::io::Result<Option<SharedBytes>> {
         Ok(None)

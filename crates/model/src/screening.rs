@@ -9,6 +9,11 @@ pub trait Estimator: Send + Sync {
 
     /// The keys of `estimate.json`, and lines for the terminal. It is only for a design that has passed the screening.
     fn estimate(&self) -> Result<Summary, Impossible>;
+
+    /// The estimate of a run in which nothing happens, which has all the figures, if that can be had at once.
+    fn blank(&self) -> Option<Summary> {
+        None
+    }
 }
 
 /// How far a design's estimate can be trusted.

@@ -58,7 +58,28 @@ impl CompiledFiles {
         let on_disk =
             (bytes.len() > MOST_IN_MEMORY).then(|| SealedMemory::on_disk(&mut bytes).ok()).flatten();
         let memory = on_disk.or_else(|| SealedMemory::in_memory(&mut bytes).ok());
-        let Some(memory) = memory.map(Arc::new) else { return bytes.into() };
+        memory.map_or_else(|| bytes.into(), |memory| self.keep(key, source, memory))
+    }
+
+    /// The same for so many bytes, which `write` gives without holding them.
+    pub fn insert_written(
+        &self,
+        key: &str,
+        source: &str,
+        size: usize,
+        write: &dyn Fn(&mut dyn io::Write) -> io::Result<()>,
+    ) -> io::Result<SharedBytes> {
+        let on_disk =
+            || nameless_file().and_then(|mut file| write(&mut file).and_then(|()| SealedMemory::map(file)));
+        if let Some(Ok(memory)) = (size > MOST_IN_MEMORY).then(on_disk) {
+            return Ok(self.keep(key, source, memory));
+        }
+        let mut bytes = Vec::with_capacity(size);
+        write(&mut bytes).map(|()| self.insert(key, source, bytes))
+    }
+
+    fn keep(&self, key: &str, source: &str, memory: SealedMemory) -> SharedBytes {
+        let memory = Arc::new(memory);
         if memory.map.len() > MOST_IN_MEMORY {
             // Compiling it has taken as much again.
             crate::failures::memory::release_free_memory();
@@ -113,10 +134,8 @@ impl SealedMemory {
         Self::fill(file.into(), bytes, |file| Ok(fcntl_add_seals(file, IMMUTABLE)?))
     }
 
-    /// The file has no name, and can't be opened for writing again.
     fn on_disk(bytes: &mut Vec<u8>) -> io::Result<Self> {
-        let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
-        Self::fill(rustix::fs::open(std::env::temp_dir(), flags, Mode::RUSR)?.into(), bytes, |_| Ok(()))
+        Self::fill(nameless_file()?, bytes, |_| Ok(()))
     }
 
     /// Moves the bytes in a piece at a time, so that they are never there twice. If that fails, they are put back.
@@ -159,6 +178,12 @@ impl SealedMemory {
     fn path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
     }
+}
+
+/// It can't be opened for writing again.
+fn nameless_file() -> io::Result<File> {
+    let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(std::env::temp_dir(), flags, Mode::RUSR)?.into())
 }
 
 struct Owner(Arc<SealedMemory>);

@@ -52,6 +52,15 @@ pub(super) enum Setback {
     HostFailed,
 }
 
+/// Where a run's scenario comes from.
+pub(super) enum Origin<'a> {
+    File(&'a Source),
+    /// From another machine. It may be given a folder for its temporary files.
+    Sent {
+        scratch: Option<&'a Path>,
+    },
+}
+
 pub(super) struct ChildRun {
     index: usize,
     pub resources: Resources,
@@ -93,13 +102,13 @@ impl ChildRun {
         resources: Resources,
         flags: &[OsString],
     ) -> Result<Self, Failure> {
-        Self::start_job(index, (&point.job, Some(&point.source)), folder, resources, flags)
+        Self::start_job(index, (&point.job, Origin::File(&point.source)), folder, resources, flags)
     }
 
-    /// The same, for a job whose `source` may not be on this machine.
+    /// The same, for a job whose scenario may not be on this machine.
     pub fn start_job(
         index: usize,
-        (job, source): (&Job, Option<&Source>),
+        (job, origin): (&Job, Origin),
         folder: &Path,
         resources: Resources,
         flags: &[OsString],
@@ -108,12 +117,14 @@ impl ChildRun {
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
         Claim::new(folder, job)?;
         let mut command = warpsim_runtime::program_command();
-        match source {
-            Some(Source { scenario, overrides, .. }) => command
+        match origin {
+            Origin::File(Source { scenario, overrides, .. }) => command
                 .arg("run")
                 .arg(as_operand(scenario))
                 .args(overrides.iter().map(|setting| format!("--set={setting}"))),
-            None => command.args(["run", JOB, "--claimed-job"]),
+            Origin::Sent { scratch } => command
+                .args(["run", JOB, "--claimed-job"])
+                .envs(scratch.map(|it| ("TMPDIR", held::name_of(it)))),
         };
         command.arg(folder_flag("--out", folder));
         command.args(["--json", "--lenient", &format!("--workers={}", resources.cores)]).args(flags);

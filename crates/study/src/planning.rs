@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use miette::miette;
 use serde_json::Value;
 
+use crate::arguments::Fidelity;
 use crate::axis::{Axis, MOST_RUNS, combinations};
 use crate::choice::merit::Merit;
 use crate::designs::Designs;
@@ -74,8 +75,12 @@ pub(super) fn plan(flags: &Flags, models: &[ModelKind]) -> Result<Plan, Failure>
 /// Refuses a `--by` that the results of its first and last runs will lack.
 fn require_merit(plan: &Plan, models: &[ModelKind]) -> Result<(), Failure> {
     let Some(merit @ Merit::Named(_)) = &plan.merit else { return Ok(()) };
-    let blank = |point: &Point| Scenario::of_job(point.job.clone(), models).ok()?.overview.blank_result();
-    let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine();
+    let is_flow = plan.fidelity == Fidelity::Flow;
+    let blank = |point: &Point| {
+        let scenario = Scenario::of_job(point.job.clone(), models).ok()?;
+        if is_flow { scenario.blank_estimate() } else { scenario.overview.blank_result() }
+    };
+    let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine() && !is_flow;
     match Vec::from_iter([plan.points.first(), plan.points.last()].into_iter().filter_map(|it| blank(it?))) {
         blanks if blanks.is_empty() || blanks.iter().any(is_in) => Ok(()),
         blanks => Err(merit.missing_from(&blanks[0])),

@@ -290,6 +290,16 @@ impl Inputs for Files {
         self.compiled.insert(key, path, bytes)
     }
 
+    fn share_written(
+        &mut self,
+        key: &str,
+        path: &str,
+        size: usize,
+        write: &dyn Fn(&mut dyn io::Write) -> io::Result<()>,
+    ) -> io::Result<SharedBytes> {
+        self.compiled.insert_written(key, path, size, write)
+    }
+
     fn compiled(&mut self, key: &str) -> io::Result<Option<SharedBytes>> {
         self.compiled.get(key)
     }

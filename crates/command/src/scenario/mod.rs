@@ -309,6 +309,11 @@ impl Scenario {
         self.estimator()?.estimate().while_("estimating")
     }
 
+    /// An `estimate.json` that has all its figures, and no values.
+    pub fn blank_estimate(&self) -> Option<Value> {
+        Some(crate::estimate::contents(&self.estimator.as_ref()?.blank()?, &self.job))
+    }
+
     fn estimator(&self) -> Result<&dyn Estimator, Failure> {
         self.estimator.as_deref().ok_or_else(|| {
             let problem = format!("the {} model has no flow estimate", self.job.model);

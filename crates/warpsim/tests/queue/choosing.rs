@@ -103,6 +103,7 @@ fn a_slip_in_a_search_is_refused_before_anything_runs() {
         ("--where 'price < 1'", "no combination is left"),
         ("--skip-invalid --set links.bandwith=1", "bandwith"),
         ("--by iteration_tim", "no figure `iteration_tim`"),
+        ("--fidelity flow --by network.message_latency.p99", "these estimates have no figure"),
         ("--refine 2", "--refine is for a sweep of estimates"),
         ("--fidelity flow --refine 2 --refine-set traffic.mo.layers=1", "or by its name: moe"),
         ("--fidelity flow --refine 2 --refine-set links.bandwidth=1Tbps", "is varied"),

@@ -16,7 +16,7 @@ use warpsim_runtime::{Job, explain_refusal};
 use warpsim_store::own;
 
 use super::{Workshop, copying};
-use crate::child::{ChildProgress, ChildRun, Run};
+use crate::child::{ChildProgress, ChildRun, Origin, Run};
 use crate::directory::{self, ESTIMATE, PARTIAL};
 use crate::remote::protocol::{Assignment, Ending, Keeper, Report, RunName, Ticket};
 use crate::remote::shelf::{self, Answer, Ask, Request};
@@ -186,7 +186,8 @@ impl Work {
         }
         let job = job.map_err(|error| format!("{error}, while fetching the scenario's files"))?;
         let flags = [assignment.flags, shop.own_flags.clone()].concat();
-        let run = ChildRun::start_job(0, (&job, None), &self.folder, resources, &flags);
+        let scratch = (!shop.trusts_study).then_some(&*shop.folder);
+        let run = ChildRun::start_job(0, (&job, Origin::Sent { scratch }), &self.folder, resources, &flags);
         lock(&self.standing).running = run.as_ref().ok().map(|_| resources);
         self.follow(run.map_err(|failure| failure.to_string())?, &job);
         Ok(())

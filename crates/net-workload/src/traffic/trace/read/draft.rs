@@ -1,8 +1,11 @@
 //! A trace while its file is read: the ranks' [sections](super::section) so far, which then become a schedule's bytes.
 
+use std::io::{self, Write};
+
 use warpsim_model::Invalid;
 
 use super::fields::{Flaw, at};
+use super::piles::Piles;
 use super::section::{Section, Work};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::trace::format::Format;
@@ -23,13 +26,25 @@ pub struct Draft {
     /// By rank. As yet, each has its own number of operations for its first, and counts from its kind of table.
     extents: Vec<Extent>,
     work: Vec<Work>,
-    tables: [Vec<u8>; TABLES],
+    tables: Piles,
+}
+
+/// A schedule's bytes, which may be too many to hold.
+pub struct Compiled {
+    index: Vec<u8>,
+    tables: Piles,
 }
 
 impl Draft {
     /// It has so many ranks, because of what a line says.
     pub fn new(ranks: u32, ranks_line: u32) -> Self {
-        Self { ranks, ranks_line, extents: vec![Extent::default(); ranks as usize + 1], ..Self::default() }
+        Self {
+            ranks,
+            ranks_line,
+            extents: vec![Extent::default(); ranks as usize + 1],
+            tables: Piles::new(TABLES),
+            ..Self::default()
+        }
     }
 
     /// Ranks may come in any order.
@@ -42,11 +57,12 @@ impl Draft {
                 1 << OpId::BITS
             )));
         }
-        let starts = self.tables.each_ref().map(Vec::len);
+        let starts = std::array::from_fn(|table| self.tables.size_of(table));
         self.extents[rank as usize] = Extent { first_operation: operations as u32, roots, tables: starts };
         let mut start = 0;
-        for (all, end) in self.tables.iter_mut().zip(ends) {
-            all.extend_from_slice(&bytes[std::mem::replace(&mut start, end)..end]);
+        for (table, end) in ends.into_iter().enumerate() {
+            self.tables
+                .add(table, |all| all.extend_from_slice(&bytes[std::mem::replace(&mut start, end)..end]));
         }
         self.work.push(work);
         self.contents.operations += contents.operations;
@@ -58,10 +74,10 @@ impl Draft {
         Ok(())
     }
 
-    pub fn into_bytes(self, format: Format, entry: &Blueprint) -> Result<Vec<u8>, Invalid> {
+    pub fn finish(self, format: Format, entry: &Blueprint) -> Result<Compiled, Invalid> {
         let volume = self.volume(entry)?;
         let Self { ranks, ranks_line, own_units, contents, mut extents, tables, .. } = self;
-        let before = |table: usize| tables[..table].iter().map(Vec::len).sum::<usize>();
+        let before = |table: usize| (0..table).map(|earlier| tables.size_of(earlier)).sum::<usize>();
         let (starts, mut first): ([_; TABLES], _) = (std::array::from_fn(before), 0);
         for extent in &mut extents {
             first += std::mem::replace(&mut extent.first_operation, first);
@@ -69,11 +85,7 @@ impl Draft {
         }
         let header = Header { format, ranks, ranks_line, own_units, contents, volume };
         let index = postcard::to_stdvec(&Index { header, extents }).expect("it is plain data");
-        // Its pages take no memory until they are written.
-        let mut bytes = vec![0; index.len() + before(TABLES) + PADDING];
-        let mut rest = &mut bytes[..];
-        [index].into_iter().chain(tables).for_each(|part| move_to_front(part, &mut rest));
-        Ok(bytes)
+        Ok(Compiled { index, tables })
     }
 
     /// Its end is that of the rank with the most to send or to compute, as if that never waited.
@@ -91,14 +103,14 @@ impl Draft {
     }
 }
 
-/// Moves a part to the front of `space`, which then begins after it. It is freed as it is copied.
-fn move_to_front(mut part: Vec<u8>, space: &mut &mut [u8]) {
-    const BYTES_AT_ONCE: usize = 8 << 20;
-    let place = space.split_off_mut(..part.len()).expect("there is room for every part");
-    while !part.is_empty() {
-        let kept = part.len().saturating_sub(BYTES_AT_ONCE);
-        place[kept..part.len()].copy_from_slice(&part[kept..]);
-        part.truncate(kept);
-        part.shrink_to_fit();
+impl Compiled {
+    pub fn size(&self) -> usize {
+        self.index.len() + (0..TABLES).map(|table| self.tables.size_of(table)).sum::<usize>() + PADDING
+    }
+
+    pub fn write(&self, to: &mut dyn Write) -> io::Result<()> {
+        to.write_all(&self.index)?;
+        (0..TABLES).try_for_each(|table| self.tables.write(table, to))?;
+        to.write_all(&[0; PADDING])
     }
 }

@@ -14,6 +14,7 @@ mod label_order;
 mod matrix;
 mod ns3;
 mod pieces;
+mod piles;
 mod section;
 mod spool;
 
@@ -67,8 +68,9 @@ pub fn compile(given: &TraceKeys, format: Format, entry: &mut Blueprint) -> Resu
     });
     let mut draft = draft?.map_err(blame)?;
     draft.warnings.drain(..).for_each(|warning| entry.inputs.warn(blame(warning)));
-    let bytes = draft.into_bytes(format, entry)?;
-    Ok(Schedule::new(&entry.inputs.share_compiled(&key(given), path, bytes)))
+    let compiled = draft.finish(format, entry)?;
+    let shared = entry.inputs.share_written(&key(given), path, compiled.size(), &|to| compiled.write(to));
+    Ok(Schedule::new(&shared.map_err(|error| text_file::unreadable(keys, "file", path, error))?))
 }
 
 /// All of an entry that its schedule depends on.

@@ -1,5 +1,6 @@
 //! Sorts flows by their source as they are read, in about a dozen bytes each.
 
+use std::io;
 use std::marker::PhantomData;
 
 use serde::de::DeserializeOwned;
@@ -7,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Time};
 
 use super::draft::Draft;
-use super::fields::Flaw;
+use super::fields::{Flaw, at};
+use super::piles::Piles;
 use super::section::{Compiler, Operation};
 use crate::traffic::batches;
 use crate::traffic::trace::operation::{Action, Place};
@@ -35,20 +37,22 @@ pub struct Spool<T> {
     counts: Vec<u32>,
     ranks_in_bin: u32,
     /// Items one after another, each with its rank's place in the bin.
-    bins: Vec<Vec<u8>>,
+    bins: Piles,
     items: PhantomData<T>,
 }
 
 impl<T: Serialize + DeserializeOwned> Spool<T> {
     /// For no more than so many ranks.
     pub fn new(ranks: u32) -> Self {
-        let (counts, bins) = (vec![0; ranks as usize], vec![Vec::new(); BINS as usize]);
+        let (counts, bins) = (vec![0; ranks as usize], Piles::new(BINS as usize));
         Self { counts, ranks_in_bin: ranks.div_ceil(BINS), bins, items: PhantomData }
     }
 
     pub fn push(&mut self, rank: u32, item: &T) -> Place {
-        let bin = &mut self.bins[(rank / self.ranks_in_bin) as usize];
-        postcard::to_io(&(rank % self.ranks_in_bin, item), bin).expect("it is written to memory");
+        let entry = (rank % self.ranks_in_bin, item);
+        self.bins.add((rank / self.ranks_in_bin) as usize, |bin| {
+            _ = postcard::to_io(&entry, bin).expect("it is written to memory")
+        });
         self.take_place(rank)
     }
 
@@ -60,13 +64,16 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
 
     /// Has `fill` compile each rank that has any items.
     pub fn compile(
-        self,
+        mut self,
         mut draft: Draft,
         mtu: Bytes,
         fill: impl Fn(u32, &mut dyn Iterator<Item = T>, &mut Compiler) + Sync,
     ) -> Result<Draft, Flaw> {
         let ranks = self.ranks_in_bin as usize;
-        let compile = |(first, bin): (u32, Vec<u8>)| {
+        let compile = |(first, bin): (u32, io::Result<Vec<u8>>)| {
+            let bin = bin.map_err(|error| {
+                at(1, "set TMPDIR to a sound disk")(format!("{error}, in a temporary file"))
+            })?;
             let mut by_rank = vec![Vec::new(); ranks];
             entries::<T>(&bin).for_each(|(place, _, bytes)| by_rank[place as usize].extend_from_slice(bytes));
             drop(bin);
@@ -77,10 +84,11 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
             };
             Ok(Vec::from_iter((first..).zip(by_rank).filter(|(_, own)| !own.is_empty()).map(section)))
         };
-        let bins = (0..).step_by(ranks).zip(self.bins).filter(|(_, bin)| !bin.is_empty());
+        let bins = (0..BINS as usize).map(|bin| ((bin * ranks) as u32, self.bins.take(bin)));
+        let bins = bins.filter(|(_, bin)| !bin.as_ref().is_ok_and(Vec::is_empty));
         batches::map(
             bins,
-            |(_, bin)| bin.len(),
+            |(_, bin)| bin.as_ref().map_or(0, Vec::len),
             compile,
             |all| all.into_iter().try_for_each(|it| draft.add(it)),
         )?;
