@@ -178,6 +178,8 @@ pub(super) enum Ending {
     /// A signal has stopped it, or its machine is lost.
     Stopped,
     Failed(String),
+    /// The study's own disk is full, which no other machine would change.
+    NoRoom(String),
 }
 
 #[cfg(test)]

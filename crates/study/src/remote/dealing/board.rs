@@ -301,7 +301,7 @@ impl Board {
         task.attempts.retain(|attempt| attempt.host != host);
         task.copying.forget(host);
         self.members[host].link.iter_mut().for_each(|link| _ = link.runs.remove(run));
-        let has_succeeded = !matches!(ending, Ending::Stopped | Ending::Failed(_));
+        let has_succeeded = matches!(ending, Ending::Published | Ending::Reached(_) | Ending::Estimated(_));
         if has_succeeded {
             self.members[host].note_success();
         }

@@ -224,8 +224,11 @@ impl Dealer {
     /// on, one that has a folder there, and then any other.
     pub fn take_findings(&self) -> Option<impl Fn(&Point) -> u8 + use<>> {
         let mut board = self.board();
-        let found = Some(std::mem::take(&mut board.found)).filter(|found| !found.is_empty())?;
-        let offered = HashSet::<_>::from_iter(board.offered().cloned());
+        let (found, offered) =
+            (std::mem::take(&mut board.found), HashSet::<_>::from_iter(board.offered().cloned()));
+        if found.is_empty() && offered.is_empty() {
+            return None;
+        }
         Some(move |point: &Point| {
             [&offered, &found].iter().filter(|set| !set.contains(&name_of(point))).count() as u8
         })
@@ -383,6 +386,7 @@ impl Run for RemoteRun {
                 None
             }
             Ending::Reached(_) => None,
+            Ending::NoRoom(why) => Some(Setback::Failed(why)),
             Ending::Stopped => (!is_preempted).then_some(Setback::HostFailed),
             Ending::Failed(why) => Some(board.judge_failure(&self.name, host, &why)),
         }

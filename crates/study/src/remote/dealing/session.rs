@@ -220,7 +220,11 @@ impl Session {
                     (self.downloads.remove(&ticket), matches!(ending, Ending::Estimated(_)));
                 let Some(folder) = self.claim_folder(host, &ticket, is_result) else { return };
                 let written = folder.and_then(|folder| write_ending(&folder, download, &log, &ending));
-                let ending = written.map_or_else(|failure| Ending::Failed(failure.to_string()), |()| ending);
+                let ending = match written {
+                    Ok(()) => ending,
+                    Err(failure) if failure.shortage().is_some() => Ending::NoRoom(failure.to_string()),
+                    Err(failure) => Ending::Failed(failure.to_string()),
+                };
                 let mut board = board();
                 if board.task_of(host, &ticket).is_some() {
                     board.end_attempt(&ticket.run, host, ending);
@@ -264,6 +268,6 @@ fn write_ending(
             .while_(&doing),
         Ending::Reached(partial) => directory::publish_for_run(folder, PARTIAL, partial),
         Ending::Estimated(estimate) => directory::publish_for_run(folder, ESTIMATE, estimate),
-        Ending::Stopped | Ending::Failed(_) => Ok(()),
+        Ending::Stopped | Ending::Failed(_) | Ending::NoRoom(_) => Ok(()),
     }
 }

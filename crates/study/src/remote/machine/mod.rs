@@ -241,6 +241,10 @@ impl Machine {
             Order::Discard(run) => self.discard(run),
             Order::Forget(run) => self.shop.shelf.forget(&run),
             Order::Leave { is_over } => {
+                if is_over {
+                    // The study does not know of a copy whose sender was lost half way.
+                    self.shop.shelf.copies().iter().for_each(|(run, _)| self.shop.shelf.forget(run));
+                }
                 if is_over || self.shop.trusts_study {
                     self.leave(Ok(()));
                 } else {

@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn piles_come_back_whole_from_the_file_and_little_of_them_is_in_memory() {
-        let (mut piles, mut plain) = (Piles::new(3), vec![Vec::new(); 3]);
+        let (mut piles, mut plain) = (Piles::new(3), vec![Vec::<u8>::new(); 3]);
         for step in 0..5000usize {
             let (pile, bytes) = (step * step % 3, &step.to_le_bytes()[..step % 8]);
             piles.add(pile, |rest| rest.extend(bytes));
