@@ -1,5 +1,6 @@
 //! The files that a scenario names, each fetched once for all of a machine's runs.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::io;
@@ -29,10 +30,10 @@ impl Work {
         let shop = self.shop.clone();
         let (mut sets, mut job) = (lock(&shop.inputs.0), assignment.job.clone());
         if let Some(key) = assignment.files {
-            if !sets.contains_key(&key) {
+            if let Entry::Vacant(place) = sets.entry(key) {
                 let packed = own::read(&self.fetch(key)?)?;
                 let plain = lz4_flex::block::decompress_size_prepended(&packed).map_err(io::Error::other)?;
-                sets.insert(key, postcard::from_bytes(&plain).map_err(io::Error::other)?);
+                place.insert(postcard::from_bytes(&plain).map_err(io::Error::other)?);
             }
             job.files = sets[&key].clone();
         }
@@ -49,14 +50,14 @@ impl Work {
         let (shelf, study) = (self.shop.shelf.clone(), self.post().study);
         let file = shelf.input(key);
         let draft = file.with_extension("part");
-        let mut get = |ask: &mut Ask| {
+        let get = |ask: &mut Ask| {
             let mut open = shelf.begin(&draft)?;
             let fetched = shelf::get(ask, None, key, &mut open).and_then(|()| sync_and_close(open));
             fetched.and_then(|()| fs::rename(&draft, &file)).inspect_err(|_| _ = fs::remove_file(&draft))
         };
         let mut outcome = Ok(());
         if !file.exists() {
-            outcome = self.await_source(key).and_then(|source| match self.visit(&source, &mut get) {
+            outcome = self.await_source(key).and_then(|source| match self.visit(&source, get) {
                 Err(_) if source != Keeper::Study => self.visit(&Keeper::Study, get),
                 outcome => outcome,
             });

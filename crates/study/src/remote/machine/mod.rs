@@ -159,7 +159,7 @@ fn be_started() -> Result<Beginning, Failure> {
 }
 
 fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
-    if !flags.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()) {
+    if flags.address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
         let help = "give the port of the sweep's --listen too, as in head:7400";
         return Err(Failure::BadInput(miette!(help = help, "{} is no name:port", flags.address)));
     }
