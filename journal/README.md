@@ -106,6 +106,7 @@ Some things that the entries take for granted:
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md).
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
+- [A study over a thousand machines](study-machines.md): machines that join, checkpoints on other machines, races at the end, and a trial on VMs.
 - [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.

@@ -1,5 +1,7 @@
 # Sweeps on hosts
 
+[A later design](study-machines.md) lets machines join, and keeps checkpoints of their runs elsewhere.
+
 **The problem.** A sweep could use several machines only through a shared folder with locks. Most of a team's machines share none, and some fail.
 
 | option | why not |
