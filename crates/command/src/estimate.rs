@@ -69,7 +69,12 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
     }
 }
 
-pub(crate) fn contents(summary: &Summary, job: &Job) -> Value {
+/// An `estimate.json` that has all its figures, and no values.
+pub fn blank(scenario: &Scenario) -> Option<Value> {
+    Some(contents(&scenario.blank_estimate()?, &scenario.job))
+}
+
+fn contents(summary: &Summary, job: &Job) -> Value {
     let mut estimate = json!({ "fidelity": "flow", MODEL_VERSION: job.version });
     summary.json.iter().for_each(|(key, value)| estimate[key] = value.clone());
     add_warnings(&mut estimate, job);

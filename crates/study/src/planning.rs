@@ -78,7 +78,7 @@ fn require_merit(plan: &Plan, models: &[ModelKind]) -> Result<(), Failure> {
     let is_flow = plan.fidelity == Fidelity::Flow;
     let blank = |point: &Point| {
         let scenario = Scenario::of_job(point.job.clone(), models).ok()?;
-        if is_flow { scenario.blank_estimate() } else { scenario.overview.blank_result() }
+        if is_flow { warpsim_command::estimate::blank(&scenario) } else { scenario.overview.blank_result() }
     };
     let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine() && !is_flow;
     match Vec::from_iter([plan.points.first(), plan.points.last()].into_iter().filter_map(|it| blank(it?))) {

@@ -15,7 +15,6 @@ use crate::failure::Failure;
 use crate::run_names::short_hash;
 use crate::scenario::settings::Settings;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
-use crate::scheduler::Demand;
 use crate::{claim, directory, display};
 
 pub(super) const RUNS: &str = "runs";
@@ -57,6 +56,14 @@ pub(super) struct Point {
     pub no_winner: Option<String>,
     /// Whether its folder has a run that another release finished.
     pub is_of_another_release: bool,
+}
+
+/// What decides the resources of a run.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub is_estimate: bool,
+    pub useful_workers: usize,
+    pub footprint: Bytes,
 }
 
 impl Point {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
-use crate::point::Point;
+use crate::point::{Demand, Point};
 
 /// What a process needs, whatever its model.
 const PROCESS: Bytes = Bytes(32 << 20);
@@ -23,14 +23,6 @@ impl Resources {
     pub fn times_in(self, all: Self) -> usize {
         (all.cores / self.cores).min((all.memory.0 / self.memory.0) as usize)
     }
-}
-
-/// What decides the resources of a run.
-#[derive(Clone, Copy)]
-pub(super) struct Demand {
-    pub is_estimate: bool,
-    pub useful_workers: usize,
-    pub footprint: Bytes,
 }
 
 pub(super) struct Scheduler {

@@ -309,9 +309,9 @@ impl Scenario {
         self.estimator()?.estimate().while_("estimating")
     }
 
-    /// An `estimate.json` that has all its figures, and no values.
-    pub fn blank_estimate(&self) -> Option<Value> {
-        Some(crate::estimate::contents(&self.estimator.as_ref()?.blank()?, &self.job))
+    /// See [`Estimator::blank`].
+    pub(crate) fn blank_estimate(&self) -> Option<Summary> {
+        self.estimator.as_ref()?.blank()
     }
 
     fn estimator(&self) -> Result<&dyn Estimator, Failure> {

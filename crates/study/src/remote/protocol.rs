@@ -11,7 +11,6 @@ use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
 use warpsim_transport::Secret;
 
-use super::shelf::{Answer, Key, Request};
 use crate::arguments::Fidelity;
 use crate::child::ChildProgress;
 use crate::directory::ESTIMATE;
@@ -78,6 +77,59 @@ pub(super) enum Keeper {
     Study,
     /// With its number, and its `name:port`.
     Machine(usize, String),
+}
+
+/// The name of a file on a shelf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Key([u8; 32]);
+
+impl Key {
+    pub fn of(identity: &impl Serialize) -> Self {
+        Self(postcard::to_io(identity, blake3::Hasher::new()).expect("it is plain data").finalize().into())
+    }
+
+    pub fn inside(self, folder: &Path) -> PathBuf {
+        folder.join(blake3::Hash::from(self.0).to_hex().as_str())
+    }
+}
+
+/// A copy of one checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Contents {
+    pub time: Time,
+    pub files: Vec<Key>,
+}
+
+/// What a shelf can be asked.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Asks the study whom to fetch a file from that a scenario names.
+    Source(Key),
+    Contents(RunName),
+    /// A part of a file of a copy, or without a run, of a file that a scenario names.
+    Get {
+        run: Option<RunName>,
+        key: Key,
+        offset: u64,
+    },
+    Put {
+        run: RunName,
+        key: Key,
+        offset: u64,
+        bytes: ByteBuf,
+    },
+    /// All these files have been put, and take the place of an earlier copy.
+    Complete(RunName, Contents),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer {
+    /// There is none while all are busy.
+    Source(Option<Keeper>),
+    Contents(Option<Contents>),
+    Part(ByteBuf),
+    Done,
+    Refused(String),
 }
 
 /// What a study says after its build to a machine that it has logged in to.

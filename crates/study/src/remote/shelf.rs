@@ -11,14 +11,13 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_model::Time;
 use warpsim_store::own;
 use warpsim_transport::{Credentials, Line};
 
 use super::lock;
-use super::protocol::{Keeper, RunName};
+use super::protocol::{Answer, Contents, Key, Request, RunName};
 
 /// Files travel in parts of this size, each of which is asked for or confirmed. A shorter part is the last.
 pub(super) const PART_BYTES: usize = 1 << 20;
@@ -28,58 +27,6 @@ const CONTENTS: &str = "contents";
 const INPUTS: &str = "inputs";
 /// How long another machine gets to pick up, and then to answer each request.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(10)];
-
-/// The name of a file on a shelf.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct Key([u8; 32]);
-
-impl Key {
-    pub fn of(identity: &impl Serialize) -> Self {
-        Self(postcard::to_io(identity, blake3::Hasher::new()).expect("it is plain data").finalize().into())
-    }
-
-    fn inside(self, folder: &Path) -> PathBuf {
-        folder.join(blake3::Hash::from(self.0).to_hex().as_str())
-    }
-}
-
-/// A copy of one checkpoint.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Contents {
-    pub time: Time,
-    pub files: Vec<Key>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    /// Asks the study whom to fetch a file from that a scenario names.
-    Source(Key),
-    Contents(RunName),
-    /// A part of a file of a copy, or without a run, of a file that a scenario names.
-    Get {
-        run: Option<RunName>,
-        key: Key,
-        offset: u64,
-    },
-    Put {
-        run: RunName,
-        key: Key,
-        offset: u64,
-        bytes: ByteBuf,
-    },
-    /// All these files have been put, and take the place of an earlier copy.
-    Complete(RunName, Contents),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Answer {
-    /// There is none while all are busy.
-    Source(Option<Keeper>),
-    Contents(Option<Contents>),
-    Part(ByteBuf),
-    Done,
-    Refused(String),
-}
 
 /// A way to a shelf.
 pub(super) type Ask<'a> = dyn FnMut(Request) -> io::Result<Answer> + 'a;

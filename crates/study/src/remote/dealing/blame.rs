@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use miette::miette;
 
-use super::LONGEST_OUTAGE;
 use super::board::Board;
 use super::member::Member;
+use super::settings::LONGEST_OUTAGE;
+use super::task::Failures;
 use crate::child::Setback;
 use crate::display::warn;
 use crate::failure::Failure;
@@ -18,13 +19,6 @@ use crate::remote::protocol::RunName;
 const SOUND_HOSTS_TRIED: usize = 3;
 /// Or on this many, if every machine has just failed a run.
 const SUSPECTS_TRIED: usize = 10;
-
-/// Where a run has failed, and how many of those machines were sound.
-pub(super) struct Failures {
-    pub hosts: BTreeSet<usize>,
-    sound: usize,
-    since: Duration,
-}
 
 impl Board {
     /// Whether a machine on which a run has not failed passes a `test`.

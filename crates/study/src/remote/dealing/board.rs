@@ -7,34 +7,24 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use warpsim_model::{Bytes, Time};
+use warpsim_model::Time;
 
-use super::blame::Failures;
 use super::member::{Link, Member};
+use super::settings::{Limits, Settings, WAIT_NOTICE};
 use super::sources::Sources;
-use super::task::{Attempt, Task, Work};
-use super::{Limits, WAIT_NOTICE};
+use super::task::{Attempt, Failures, Task, Work};
 use crate::child::ChildProgress;
 use crate::display::warn;
-use crate::remote::protocol::{Ending, Hello, Keeper, Order, RunName, Ticket};
+use crate::point::Demand;
+use crate::remote::protocol::{Ending, Hello, Keeper, Key, Order, RunName, Ticket};
 use crate::remote::wire::Wire;
-use crate::scheduler::{Demand, Resources};
+use crate::scheduler::Resources;
 
 /// Each machine is asked for news this often, or less often where that would make more than 500 pings in a second.
 const PING_EVERY: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 const PING_COST: Duration = Duration::from_millis(2);
 /// A run that a machine has gone on with by itself is ended unless the study takes it up within this time.
 const OFFER: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub(super) struct Settings {
-    /// For machines that join. The listed ones each have their share.
-    pub limits: Limits,
-    pub is_listening: bool,
-    /// Whether runs go on from what machines have of them. A search's can't, since they may be past their stops.
-    pub resumes: bool,
-    pub checkpoint_traffic: Bytes,
-}
 
 #[derive(Default)]
 pub(super) struct Board {
@@ -172,6 +162,11 @@ impl Board {
             member @ Member { link: None, .. } => member.tell(format!("{} {why}", member.name)),
             _ => self.lose(host, why),
         }
+    }
+
+    /// Whom a machine is to fetch a file from, unless all who have it are busy.
+    pub fn source_for(&mut self, host: usize, key: Key) -> Option<Keeper> {
+        self.sources.choose(host, key, |holder| self.members[holder].link.as_ref()?.shelf.clone())
     }
 
     pub fn has_been_found(&self, run: &RunName) -> bool {

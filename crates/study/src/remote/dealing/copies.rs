@@ -21,31 +21,6 @@ pub(super) const OLDEST_COPY: Duration = Duration::from_secs(40);
 const RETRY: Duration = Duration::from_secs(5);
 const KEEPERS: usize = 2;
 
-/// Its times are on the board's clock.
-#[derive(Default)]
-pub(super) struct Copying {
-    /// The machine that is making a copy, and when the checkpoint was taken.
-    under_way: Option<(usize, Duration)>,
-    /// When that of the last copy was.
-    pub taken_at: Option<Duration>,
-    not_before: Duration,
-    bytes: Option<u64>,
-    /// Whether a race waits for the next.
-    pub is_urgent: bool,
-}
-
-impl Copying {
-    /// Whether the last has just reached no shelf.
-    pub fn has_failed(&self, now: Duration) -> bool {
-        now < self.not_before
-    }
-
-    /// Takes note that a machine no longer has the run.
-    pub fn forget(&mut self, host: usize) {
-        self.under_way.take_if(|(copier, _)| *copier == host);
-    }
-}
-
 impl Board {
     /// Those that can be reached, the latest first.
     pub fn copies_of(&self, run: &RunName) -> Vec<(Time, Keeper)> {

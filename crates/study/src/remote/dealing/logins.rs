@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use warpsim_recovery::HostId;
 use warpsim_transport::Secret;
 
+use super::office::Office;
 use super::session::{Origin, Session};
-use super::{Office, WAIT_NOTICE};
+use super::settings::WAIT_NOTICE;
 use crate::launch::{Fleet, KeptCommand, MARK, Process};
 use crate::remote::machine::BY_LOGIN;
 use crate::remote::wire::{Way, Wire, frame_in};

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::display::warn;
+use crate::point::Demand;
 use crate::remote::protocol::{Keeper, Order, RunName};
 use crate::remote::wire::Wire;
-use crate::scheduler::{Demand, Resources, Scheduler};
+use crate::scheduler::{Resources, Scheduler};
 
 /// A machine that is silent for this long is given up. That doubles each time until it finishes a run, since a slow
 /// machine must get on in the end.

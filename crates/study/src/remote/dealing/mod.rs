@@ -3,43 +3,50 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `board`, `member`, `task` | which machine has which run |
+//! | `office`, `settings` | what all threads share |
 //! | `blame` | what becomes of a run that fails |
 //! | `copies` | keeps each run's checkpoint on other machines |
 //! | `races` | gives a slow machine's run to an idle one too |
-//! | `sources` | spreads the scenarios' files |
+//! | `catalogue`, `sources` | spread the scenarios' files |
 //! | `session` | hears one machine, and writes what it sends |
 //! | `logins` | starts the machines of `--hosts` |
 
 mod blame;
 mod board;
+mod catalogue;
 mod copies;
 mod logins;
 mod member;
+mod office;
 mod races;
 mod session;
+mod settings;
 mod sources;
 mod task;
 
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use board::{Board, Settings};
+use board::Board;
+use catalogue::Catalogue;
 use logins::Logins;
 use member::Member;
 use miette::miette;
+use office::Office;
 use serde_json::json;
-use sources::Catalogue;
+pub(crate) use settings::Limits;
+use settings::{LONGEST_OUTAGE, Settings, WAIT_NOTICE};
 use task::Work;
-use warpsim_model::{Bytes, Time};
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_store::held;
-use warpsim_transport::{Credentials, HostName, Line};
+use warpsim_transport::{Credentials, Line};
 
 use super::protocol::{Ending, Keeper, Order, RunName};
 use super::shelf::Shelf;
@@ -53,40 +60,12 @@ use crate::{directory, display};
 
 /// The step of the board's clock.
 const BOARD_TICK: Duration = Duration::from_millis(100);
-/// A machine that is silent for this long is named.
-const WAIT_NOTICE: Duration = Duration::from_secs(5);
-/// A study that none can join gives up once no host has answered for this long, or if none has after so many tries.
-/// A run that has failed on the other machines waits for one that has been away for less.
-const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
+/// A study that none can join also gives up if no host has answered after so many tries.
 const FIRST_TRIES: u32 = 3;
 /// The machines of a study that is started again get this long to call, before their runs are dealt to others.
 const HOMECOMING: Duration = Duration::from_secs(20);
 /// How long machines get to tidy up at the end.
 const FAREWELL: Duration = Duration::from_secs(5);
-
-/// What the user has asked of all machines together.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Limits {
-    pub cores: Option<usize>,
-    pub memory: Option<Bytes>,
-    pub workers_per_run: Option<usize>,
-    pub checkpoint_every: Option<Duration>,
-}
-
-/// What the study's threads share.
-struct Office {
-    board: Mutex<Board>,
-    /// The study's folder.
-    out: PathBuf,
-    shelf: Arc<Shelf>,
-    catalogue: Catalogue,
-    /// The lines of the hosts file.
-    listed: Vec<HostName>,
-    limits: Limits,
-    resumes: bool,
-    /// Whether only its own machine can join it.
-    is_on_loopback: bool,
-}
 
 pub(crate) struct Dealer {
     office: Arc<Office>,
@@ -113,19 +92,6 @@ fn name_of(point: &Point) -> RunName {
 /// Removes the copy of a run's checkpoint that the study in this folder may have.
 pub(crate) fn forget_copy(out: &Path, point: &Point) {
     RunName::of_point(point).iter().for_each(|run| Shelf::inside(&out.join(DEALT)).forget(run));
-}
-
-impl Office {
-    /// What a listed host may use of its `machine`.
-    fn share_of(&self, host: usize, machine: Resources) -> Resources {
-        let (hosts, Limits { cores, memory, .. }) = (self.listed.len(), self.limits);
-        let neighbours = self.listed.iter().filter(|&other| *other == self.listed[host]).count();
-        Resources {
-            cores: cores
-                .map_or(machine.cores / neighbours, |all| all / hosts + usize::from(host < all % hosts)),
-            memory: Bytes(memory.map_or(machine.memory.0 / neighbours as u64, |all| all.0 / hosts as u64)),
-        }
-    }
 }
 
 impl Dealer {

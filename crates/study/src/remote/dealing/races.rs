@@ -10,7 +10,7 @@ use warpsim_model::Time;
 
 use super::board::Board;
 use super::member::Link;
-use super::task::Task;
+use super::task::{Racing, Task};
 use crate::remote::protocol::RunName;
 use crate::scheduler::Resources;
 
@@ -18,15 +18,6 @@ use crate::scheduler::Resources;
 const LAP: Duration = Duration::from_secs(15);
 /// A challenger starts from a checkpoint that is no older, unless the run has no later one.
 const FRESH: Duration = Duration::from_secs(8);
-
-/// Its times are on the board's clock.
-#[derive(Default)]
-pub(super) struct Racing {
-    /// When it was last looked at, and how far each attempt was. A challenger is first looked at once it has made a step.
-    last_look: Option<(Duration, [Time; 2])>,
-    races: u32,
-    ended_at: Duration,
-}
 
 impl Board {
     /// Adds a second attempt.

@@ -14,14 +14,14 @@ use warpsim_run_folder::PublicationWriter;
 use warpsim_transport::Line;
 
 use super::member::{Link, Member, Site};
-use super::{Limits, Office};
+use super::office::Office;
+use super::settings::Limits;
 use crate::claim::Claim;
 use crate::directory::{self, ESTIMATE, LOG_HEADING, PARTIAL};
 use crate::display::warn;
 use crate::failure::{Failure, While};
 use crate::remote::lock;
-use crate::remote::protocol::{Ending, Hello, Keeper, Order, Report, RunName, Ticket};
-use crate::remote::shelf::{Answer, Request};
+use crate::remote::protocol::{Answer, Ending, Hello, Keeper, Order, Report, Request, RunName, Ticket};
 use crate::remote::wire::{Assembly, Way, Wire};
 use crate::scheduler::{Resources, Scheduler};
 

@@ -1,16 +1,17 @@
-//! A run that has been dealt, and its attempts: one, or two in a [race](super::races).
+//! A run that has been dealt, and its attempts: one, or two in a [race](super::races). All times are on the board's clock.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::thread::Thread;
 use std::time::Duration;
 
+use warpsim_model::Time;
 use warpsim_runtime::Job;
 
-use super::copies::Copying;
-use super::races::Racing;
 use crate::child::ChildProgress;
+use crate::point::Demand;
 use crate::remote::protocol::{Assignment, Ending};
-use crate::scheduler::{Demand, Resources};
+use crate::scheduler::Resources;
 
 pub(super) struct Task {
     /// Its place in the plan.
@@ -38,7 +39,6 @@ pub(super) struct Work {
     pub job: Job,
 }
 
-/// Its times are on the board's clock.
 pub(super) struct Attempt {
     /// That of its ticket.
     pub number: u64,
@@ -50,6 +50,47 @@ pub(super) struct Attempt {
     pub began: Option<(Duration, f64)>,
     /// When its last checkpoint was first heard of.
     pub committed_at: Duration,
+}
+
+/// How its races have gone.
+#[derive(Default)]
+pub(super) struct Racing {
+    /// When it was last looked at, and how far each attempt was. A challenger is first looked at once it has made a step.
+    pub last_look: Option<(Duration, [Time; 2])>,
+    pub races: u32,
+    pub ended_at: Duration,
+}
+
+/// Where a run has failed, and how many of those machines were sound.
+pub(super) struct Failures {
+    pub hosts: BTreeSet<usize>,
+    pub sound: usize,
+    pub since: Duration,
+}
+
+/// How far the copying of its checkpoints has got.
+#[derive(Default)]
+pub(super) struct Copying {
+    /// The machine that is making a copy, and when the checkpoint was taken.
+    pub under_way: Option<(usize, Duration)>,
+    /// When that of the last copy was.
+    pub taken_at: Option<Duration>,
+    pub not_before: Duration,
+    pub bytes: Option<u64>,
+    /// Whether a race waits for the next.
+    pub is_urgent: bool,
+}
+
+impl Copying {
+    /// Whether the last has just reached no shelf.
+    pub fn has_failed(&self, now: Duration) -> bool {
+        now < self.not_before
+    }
+
+    /// Takes note that a machine no longer has the run.
+    pub fn forget(&mut self, host: usize) {
+        self.under_way.take_if(|(copier, _)| *copier == host);
+    }
 }
 
 impl Task {

@@ -14,8 +14,8 @@ use warpsim_store::DataFile;
 use crate::claim::Claim;
 use crate::directory;
 use crate::launch::Holdings;
-use crate::remote::protocol::RunName;
-use crate::remote::shelf::{self, Answer, Ask, Contents, Key, Request};
+use crate::remote::protocol::{Answer, Contents, Key, Request, RunName};
+use crate::remote::shelf::{self, Ask};
 
 fn error(why: impl ToString) -> io::Error {
     io::Error::other(why.to_string())

@@ -15,11 +15,12 @@ use warpsim_run_folder::{Publication, is_written};
 use warpsim_runtime::{Job, explain_refusal};
 use warpsim_store::own;
 
-use super::{Workshop, copying};
+use super::copying;
+use super::workshop::Workshop;
 use crate::child::{ChildProgress, ChildRun, Origin, Run};
 use crate::directory::{self, ESTIMATE, PARTIAL};
-use crate::remote::protocol::{Assignment, Ending, Keeper, Report, RunName, Ticket};
-use crate::remote::shelf::{self, Answer, Ask, Request};
+use crate::remote::protocol::{Answer, Assignment, Ending, Keeper, Report, Request, RunName, Ticket};
+use crate::remote::shelf::{self, Ask};
 use crate::remote::wire::Wire;
 use crate::remote::{lock, require_only_tuning};
 use crate::scheduler::Resources;

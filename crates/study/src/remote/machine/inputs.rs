@@ -1,11 +1,9 @@
 //! The files that a scenario names, each fetched once for all of a machine's runs.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use warpsim_runtime::Job;
@@ -13,22 +11,16 @@ use warpsim_store::{held, own, sync_and_close};
 
 use super::errand::Work;
 use crate::remote::lock;
-use crate::remote::protocol::{Assignment, Keeper, Report};
-use crate::remote::shelf::{self, Answer, Ask, Key, Request};
+use crate::remote::protocol::{Answer, Assignment, Keeper, Key, Report, Request};
+use crate::remote::shelf::{self, Ask};
 
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-
-type Files = Arc<BTreeMap<String, String>>;
-
-/// The sets of files that jobs hold. One run fetches at a time, and the others wait for it.
-#[derive(Default)]
-pub(super) struct Inputs(Mutex<HashMap<Key, Files>>);
 
 impl Work {
     /// The job with its files. Unless the study is trusted, the large ones are on this machine's shelf, whatever it says.
     pub(super) fn complete(&mut self, assignment: &Assignment) -> io::Result<Job> {
         let shop = self.shop.clone();
-        let (mut sets, mut job) = (lock(&shop.inputs.0), assignment.job.clone());
+        let (mut sets, mut job) = (lock(&shop.file_sets), assignment.job.clone());
         if let Some(key) = assignment.files {
             if let Entry::Vacant(place) = sets.entry(key) {
                 let packed = own::read(&self.fetch(key)?)?;

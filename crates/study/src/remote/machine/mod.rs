@@ -6,6 +6,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `uplink` | reaches the study, and hears it |
+//! | `workshop` | what all its runs use |
 //! | `errand` | sees one run through |
 //! | `copying` | puts its checkpoints on shelves, and takes one down |
 //! | `inputs` | fetches the files that its scenario names |
@@ -14,20 +15,19 @@ mod copying;
 mod errand;
 mod inputs;
 mod uplink;
+mod workshop;
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Args;
 use errand::{Errand, Message, Post};
-use inputs::Inputs;
 use miette::miette;
 use uplink::Event;
 use warpsim_cluster::Error;
@@ -35,6 +35,7 @@ use warpsim_model::Bytes;
 use warpsim_run_folder::{LOCK, Lock, Publication, write_atomically};
 use warpsim_store::held;
 use warpsim_transport::{Credentials, Line, Secret};
+use workshop::Workshop;
 
 use super::protocol::{Hello, Login, Order, Report, RunName};
 use super::shelf::Shelf;
@@ -84,18 +85,6 @@ pub struct JoinFlags {
     pause_file: Option<PathBuf>,
 }
 
-/// What all of a machine's runs use.
-struct Workshop {
-    folder: PathBuf,
-    shelf: Arc<Shelf>,
-    inputs: Inputs,
-    credentials: Credentials,
-    /// Whether the study has logged in here. It may then name files of this machine, as its user could.
-    trusts_study: bool,
-    /// For runs of packets.
-    own_flags: Vec<OsString>,
-}
-
 struct Machine {
     shop: Arc<Workshop>,
     id: u64,
@@ -115,7 +104,7 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
     let (shelf, credentials) = (Shelf::inside(&folder), Credentials::derive(&secret));
     let port = open_shelf(&shelf, &credentials);
     let own_flags = flags.pause_file.iter().map(|file| folder_flag("--pause-file", file)).collect();
-    let shop = Workshop { folder, shelf, inputs: Inputs::default(), credentials, trusts_study, own_flags };
+    let shop = Workshop { folder, shelf, file_sets: Mutex::default(), credentials, trusts_study, own_flags };
     let resources = Resources {
         cores: flags.workers.map_or_else(scheduler::cores, usize::from),
         memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
