@@ -42,7 +42,7 @@ use warpsim_model::{
 };
 use warpsim_runtime::{Job, Simulation};
 
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 use crate::outcome::Warning;
 
@@ -217,7 +217,7 @@ impl Scenario {
     }
 
     pub fn print_warnings(&self) {
-        self.warnings().iter().for_each(|warning| display::warn(&warning.render()));
+        self.warnings().iter().for_each(|warning| console::warn(&warning.render()));
     }
 
     /// Reads and validates a scenario, and prints nothing.
@@ -307,6 +307,11 @@ impl Scenario {
     /// Its flow estimate, once it has passed the [screening](Self::screen).
     pub fn estimate(&self) -> Result<Summary, Failure> {
         self.estimator()?.estimate().while_("estimating")
+    }
+
+    /// See [`Estimator::blank`].
+    pub(crate) fn blank_estimate(&self) -> Option<Summary> {
+        self.estimator.as_ref()?.blank()
     }
 
     fn estimator(&self) -> Result<&dyn Estimator, Failure> {
