@@ -4,6 +4,7 @@
 //! A saved one begins with the position of its type in a list, which is the same in every process of a program.
 
 use std::any::{Any, TypeId};
+use std::borrow::Cow;
 use std::fmt::{self, Debug};
 use std::sync::OnceLock;
 
@@ -20,16 +21,19 @@ impl<T: Debug + Serialize + DeserializeOwned + Portable + Send + 'static> State 
 
 /// The part of [`State`] that can be used without knowing the type.
 trait Erased: Any + Debug + Portable + Send {
-    fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()>;
+    /// Returns its `position` among the types, and then itself. That is in the `room` if it fits.
+    fn encode<'a>(&self, position: u8, room: &'a mut [u8]) -> postcard::Result<Cow<'a, [u8]>>;
 }
 
-/// Most states are saved without an allocation.
-type Encoded = smallvec::SmallVec<[u8; 128]>;
+/// States of up to so many bytes are saved without an allocation.
+const ENCODED: usize = 160;
 
 impl<T: State> Erased for T {
-    fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()> {
-        *bytes = postcard::to_extend(self, std::mem::take(bytes))?;
-        Ok(())
+    fn encode<'a>(&self, position: u8, room: &'a mut [u8]) -> postcard::Result<Cow<'a, [u8]>> {
+        match postcard::to_slice(&(position, self), room) {
+            Ok(bytes) => Ok(Cow::Borrowed(bytes)),
+            Err(_) => postcard::to_stdvec(&(position, self)).map(Cow::Owned),
+        }
     }
 }
 
@@ -117,11 +121,11 @@ fn types() -> &'static [StateType] {
 
 impl<R> Serialize for AnyState<R> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (id, mut bytes) = ((&*self.0 as &dyn Any).type_id(), Encoded::new());
+        let (id, mut room) = ((&*self.0 as &dyn Any).type_id(), [0; ENCODED]);
         let position = types().iter().position(|known| known.id == id);
-        bytes.push(position.and_then(|at| at.try_into().ok()).ok_or_else(|| ser::Error::custom(UNKNOWN))?);
-        self.0.encode(&mut bytes).map_err(ser::Error::custom)?;
-        serializer.serialize_bytes(&bytes)
+        let position =
+            position.and_then(|at| at.try_into().ok()).ok_or_else(|| ser::Error::custom(UNKNOWN))?;
+        serializer.serialize_bytes(&self.0.encode(position, &mut room).map_err(ser::Error::custom)?)
     }
 }
 
@@ -129,7 +133,7 @@ const UNKNOWN: &str = "the state is not that of any of this program's kinds";
 
 impl<'de, R: Room> Deserialize<'de> for AnyState<R> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes: std::borrow::Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
+        let bytes: Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
         let (&position, state) = bytes.split_first().ok_or_else(|| de::Error::custom(UNKNOWN))?;
         let known = types().get(usize::from(position)).ok_or_else(|| de::Error::custom(UNKNOWN))?;
         R::decoder(known)(state).map_err(de::Error::custom)

@@ -1,5 +1,6 @@
 //! Load balancing at the sender: which of its entropies, and so which path, a flow gives each packet.
 
+use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Random, Time};
 use warpsim_net_base::state::AnyState;
@@ -122,17 +123,13 @@ impl Permutation {
         if self.left == 0 {
             let mut draw = || random.below(count.into()) as u32;
             let at = draw() as u16;
-            let step = std::iter::repeat_with(draw).find(|&step| greatest_common_divisor(step, count) == 1);
+            let step = std::iter::repeat_with(draw).find(|&step| gcd(step, count) == 1);
             *self = Self { at, step: step.unwrap_or(1) as u16, left: count };
         }
         let ahead = u32::from(self.at) + u32::from(self.step);
         (self.at, self.left) = (if ahead < count { ahead } else { ahead - count } as u16, self.left - 1);
         self.at
     }
-}
-
-fn greatest_common_divisor(a: u32, b: u32) -> u32 {
-    if a == 0 { b } else { greatest_common_divisor(b % a, a) }
 }
 
 impl RepsCache {

@@ -25,6 +25,13 @@ pub fn send_ahead<M: AnyNetwork>(
 /// parallel run. It is never less than [`least_delay`].
 #[inline]
 pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
+    let listed = network.nic.as_ref().and_then(|nic| nic.tiers.as_ref()?.delay_ahead(ends, network));
+    debug_assert!(listed.is_none_or(|delay| delay == work_out_delay_ahead(ends, network)));
+    listed.unwrap_or_else(|| work_out_delay_ahead(ends, network))
+}
+
+#[inline]
+fn work_out_delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
     let ([from, to], delay) = (ends.map(|end| network.placement.home(end).0), network.router.least_delay);
     let links = if from == to { 0 } else { network.topology.distance_bound(from, to).max(1) };
     let way = delay * (u64::from(links) + 1) + network.placement.least_latency(from, to, links);

@@ -67,7 +67,7 @@ impl Advance<EthernetModel> for Advancer<'_> {
         match device {
             Device::Switch(switch) => switch.fetch_late(frames, self.network),
             Device::Endpoint(endpoint) => {
-                endpoint.fetch_late(frames);
+                endpoint.fetch_late(frames, self.network);
                 events.for_each(|event| endpoint.fetch_late_for(event));
             }
         }

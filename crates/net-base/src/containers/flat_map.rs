@@ -5,12 +5,11 @@ use std::fmt::{self, Debug};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use warpsim_model::{Portable, prefetch_at};
 
-/// The slots that it begins with, and that it may always keep.
+/// The slots that it begins with.
 const FIRST_SLOTS: usize = 2;
-const SMALL: usize = 16;
 
 /// It probes linearly. Like a [`PortableMap`](super::portable_map::PortableMap), it only ever shows its entries in the order
-/// of their keys, and gives back the room that it took at its largest.
+/// of their keys. It keeps its room until it is told to [shrink](Self::shrink_to_fit).
 #[derive(Portable)]
 pub struct FlatMap<V> {
     /// None, or a power of two, of which a quarter or more are empty.
@@ -26,9 +25,13 @@ impl<V> Default for FlatMap<V> {
 
 impl<V> FlatMap<V> {
     #[inline(always)]
-    #[expect(clippy::len_without_is_empty, reason = "nothing asks that")]
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     /// Where the search for a key begins. The golden ratio keeps evenly spaced keys apart.
@@ -57,6 +60,9 @@ impl<V> FlatMap<V> {
 
     #[inline(always)]
     pub fn get(&self, key: u32) -> Option<&V> {
+        if self.is_empty() {
+            return None;
+        }
         self.slots[self.search(key).ok()?].as_ref().map(|(_, value)| value)
     }
 
@@ -79,9 +85,10 @@ impl<V> FlatMap<V> {
     }
 
     #[inline]
-    pub fn remove(&mut self, key: u32) {
-        let Ok(mut gap) = self.search(key) else { return };
-        (self.slots[gap], self.len) = (None, self.len - 1);
+    pub fn remove(&mut self, key: u32) -> Option<V> {
+        let mut gap = self.search(key).ok()?;
+        let (_, value) = self.slots[gap].take()?;
+        self.len -= 1;
         let mut place = self.wrap(gap + 1);
         // An entry whose search would now stop at the gap moves there.
         while let Some((other, _)) = self.slots[place] {
@@ -90,9 +97,11 @@ impl<V> FlatMap<V> {
             }
             place = self.wrap(place + 1);
         }
-        if self.slots.len() > SMALL.max(16 * self.len) {
-            self.resize(SMALL.max(self.slots.len() / 8));
-        }
+        Some(value)
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.resize(if self.is_empty() { 0 } else { (2 * self.len).next_power_of_two() });
     }
 
     #[inline(never)]
@@ -156,11 +165,14 @@ mod tests {
                 *flat.entry(key, || 0) += 1;
                 *tree.entry(key).or_insert(0) += 1;
             } else {
-                flat.remove(key);
-                tree.remove(&key);
+                assert_eq!(flat.remove(key), tree.remove(&key));
+            }
+            if step % 7 == 0 {
+                flat.shrink_to_fit();
+                assert!(flat.slots.len() <= 4 * tree.len());
             }
             assert!(keys.iter().all(|&key| flat.get(key) == tree.get(&key)));
-            assert!(flat.len() == tree.len() && flat.slots.len() <= SMALL.max(16 * tree.len()));
+            assert_eq!(flat.len(), tree.len());
         }
         let saved = postcard::to_stdvec(&flat).unwrap();
         assert_eq!(saved, postcard::to_stdvec(&tree).unwrap());

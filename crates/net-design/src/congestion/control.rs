@@ -247,6 +247,7 @@ pub trait AnyControl: Send + Sync {
     fn needs(&self) -> Needs;
     fn expects_marks_on_arrival(&self) -> bool;
     fn start(&self, now: Time) -> ControlState;
+    fn start_with_window(&self, now: Time) -> (ControlState, Option<Window>);
     fn is_as_new(&self, state: &ControlState) -> bool;
     fn window(&self, state: &ControlState) -> Option<Window>;
     fn may_send(&self, state: &ControlState, bytes: u32, flow: &Flow) -> Option<Time>;
@@ -281,6 +282,12 @@ impl<C: Control> AnyControl for C {
 
     fn start(&self, now: Time) -> ControlState {
         ControlState::new(Control::start(self, now))
+    }
+
+    fn start_with_window(&self, now: Time) -> (ControlState, Option<Window>) {
+        let state = Control::start(self, now);
+        let window = window_of(self, &state);
+        (ControlState::new(state), window)
     }
 
     fn is_as_new(&self, state: &ControlState) -> bool {

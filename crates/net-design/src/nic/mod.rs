@@ -1,6 +1,7 @@
 //! What all NICs with connections have in common, from the keys of `[transport]`.
 
 pub mod mismatches;
+pub mod tiers;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
@@ -9,6 +10,7 @@ use warpsim_net_base::link::{LinkKind, Tier};
 use warpsim_net_base::scenario::keys::{Keys, LONGEST_DELAY};
 use warpsim_net_base::scenario::registry::KindChoice;
 
+use self::tiers::Tiers;
 use crate::balancing::{self, LoadBalancing};
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::parts::Parts;
@@ -77,6 +79,9 @@ pub struct NicDesign {
     pub is_lossless: bool,
     expects_lossless_fabric: bool,
     pub paths: Paths,
+    pub tiers: Option<Tiers>,
+    /// Whether a new connection's first packet waits for nothing but its link.
+    pub starts_at_once: bool,
     /// `transport.retransmit_after`.
     timeout: Option<Time>,
     /// By kind of link, if losses are expected: how long a full queue takes to drain.
@@ -84,7 +89,7 @@ pub struct NicDesign {
 }
 
 /// What a connection takes from its path.
-#[derive(Clone, Copy, Portable)]
+#[derive(Clone, Copy, PartialEq, Portable)]
 pub struct Terms {
     /// That of its longest way, which its timeout allows for.
     pub slowest_round_trip: Time,
@@ -210,6 +215,10 @@ impl NicDesign {
         let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None };
         let fastest = blueprint(sorts.iter().copied().fold(least, Ord::max), longest);
         let needs = profiles[0].control.needs();
+        let starts_at_once = profiles.iter().all(|Profile { control, span, .. }| {
+            let window = control.window(&control.start(Time::ZERO));
+            *span > 0 && window.is_some_and(|window| window.limit().is_none_or(|size| size >= packet.into()))
+        });
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
@@ -267,6 +276,8 @@ impl NicDesign {
             is_lossless: true,
             expects_lossless_fabric: transport.expects_lossless_fabric(),
             paths,
+            tiers: None,
+            starts_at_once,
             timeout: given.retransmit_after.map(|time| KEYS.period("retransmit_after", time)).transpose()?,
             queue_times: None,
         })

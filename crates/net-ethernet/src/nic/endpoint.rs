@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Model, Portable, Time, ensure};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
-use warpsim_net_design::wire::event::{Announcement, Event};
+use warpsim_net_design::wire::event::{Announcement, Event, Manifest};
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
 use warpsim_net_design::wire::signal::Signal;
 use warpsim_net_device::host::HostState;
@@ -13,7 +13,7 @@ use warpsim_net_figures::observation::{Delivery, Message, Observation};
 
 use super::counter::{Counter, OneByOne};
 use super::handle::Handle;
-use super::incoming::{Incoming, Reception, answer_to_forgotten};
+use super::incoming::{Expected, Incoming, Reception, answer_to_forgotten};
 use super::link_layer::{Context, Ethernet, LinkLayer};
 use super::pacer::{ConnectionId, Pacer};
 use super::receiver::{Ended, Receiver};
@@ -135,11 +135,13 @@ impl<L: LinkLayer> Endpoint<L> {
                 sender.on_loss(destination, sequence, cause, cx);
             }
             Signal::Close { source, first, is_acknowledged } => {
+                self.receiver.sprout(source, network);
                 let ended =
                     self.receiver.close((source, first), is_acknowledged, (&mut sender.timers, cx.now()))?;
                 ended.inspect(|ended| self.record(source, ended, network, cx));
             }
             Signal::Sequel { source, first, since, bytes } => {
+                self.receiver.sprout(source, network);
                 let new = self.receiver.connections.find(source, first).filter(|(_, it)| it.first() == first);
                 new.into_iter().for_each(|(_, connection)| connection.continue_from(since, bytes));
             }
@@ -153,8 +155,11 @@ impl<L: LinkLayer> Endpoint<L> {
     #[inline(never)]
     pub(super) fn on_alarm(&mut self, network: &Network, cx: &mut Context<L>) -> Result<(), Impossible> {
         let Sender { timers, connections, .. } = &mut self.sender;
-        let is_wanted =
-            |timer| !matches!(timer, Timer::Timeout(handle) if connections.peek(handle).is_none());
+        let is_wanted = |timer| match timer {
+            Timer::Timeout(handle) => connections.is_taken(handle.slot),
+            Timer::AckDue(handle) => self.receiver.connections.is_taken(handle.slot),
+            _ => true,
+        };
         match timers.take(cx.now(), is_wanted) {
             Some(Timer::Timeout(connection)) => self.sender.on_timeout(connection, network, cx)?,
             Some(Timer::Pace(connection)) => self.sender.on_pace(connection, network, cx),
@@ -216,6 +221,14 @@ impl<L: LinkLayer> Endpoint<L> {
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
+        if let Some((serial, seed)) = self.receiver.connections.take_seed(frame.source()) {
+            let manifest = seed.manifest();
+            let is_whole = frame.sequence == manifest.first && u64::from(frame.payload()) == manifest.size.0;
+            if kind == Kind::Data && is_whole && design.needs.grants.is_none() {
+                return self.receive_whole_message(frame, manifest, counter, network, cx);
+            }
+            self.receiver.plant((serial, frame.source()), manifest, network);
+        }
         let found = self.receiver.connections.find(frame.source(), frame.sequence);
         let Some((packet, handle, connection)) =
             found.and_then(|(handle, it)| Some((it.look_up(frame.sequence)?, handle, it)))
@@ -234,17 +247,7 @@ impl<L: LinkLayer> Endpoint<L> {
         }
         match reception {
             Reception::New => {
-                self.host.bytes_received += u64::from(frame.payload());
-                let delivery = Delivery {
-                    time: now,
-                    latency: now - frame.sent(),
-                    payload: frame.payload(),
-                    hops: frame.hops(),
-                    link: self.sender.ports[frame.input.index()].link,
-                    leg: frame.leg(),
-                    measured: connection.is_measured && network.recording.window.from() <= now,
-                };
-                counter.count_delivered(delivery, network, cx);
+                count_delivered((frame, connection), (&self.sender, &mut self.host), counter, network, cx);
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
@@ -261,6 +264,27 @@ impl<L: LinkLayer> Endpoint<L> {
             send_answer((frame, packet), kind, connection, &mut self.sender, network, cx);
         }
         Ok(())
+    }
+
+    /// Takes a message of one packet that has a connection to itself. That ends as it begins, so it needs no slot.
+    #[inline(never)]
+    fn receive_whole_message(
+        &mut self,
+        frame: &Frame,
+        manifest: Manifest,
+        counter: &mut impl Counter,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
+        let part = Expected::queued(manifest, (manifest.first, 1), false, network);
+        let connection = &mut Incoming::new(frame.source(), None, part);
+        let (_, answer) = connection.receive((frame, Kind::Data), 0, cx.now(), network);
+        count_delivered((frame, connection), (&self.sender, &mut self.host), counter, network, cx);
+        if let Some(kind) = answer {
+            send_answer((frame, 0), kind, connection, &mut self.sender, network, cx);
+        }
+        self.receiver.connections.settle(&mut self.sender.timers, cx.now());
+        self.host.on_message((frame.source(), manifest), &mut self.sender, network, cx)
     }
 
     /// Answers a `packet` that completes its part or that may ask for grants, and hands over its message if that is whole.
@@ -300,7 +324,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 answer = pacer.repeat_grants(connection.id(), frame);
             }
             // A lasting connection may yet be given another message.
-            if message.is_some() && connection.lane().is_none() {
+            if message.is_some() && connection.key().lane.is_none() {
                 pacer.end(connection.id(), grants);
             }
         }
@@ -366,6 +390,27 @@ impl<L: LinkLayer> Endpoint<L> {
     pub fn open_messages(&self) -> impl Iterator<Item = Message> {
         self.receiver.open_messages(self.sender.id)
     }
+}
+
+#[inline(always)]
+fn count_delivered<L: LinkLayer>(
+    (frame, connection): (&Frame, &Incoming),
+    (sender, host): (&Sender<L>, &mut HostState),
+    counter: &mut impl Counter,
+    network: &Network,
+    cx: &mut Context<L>,
+) {
+    host.bytes_received += u64::from(frame.payload());
+    let delivery = Delivery {
+        time: cx.now(),
+        latency: cx.now() - frame.sent(),
+        payload: frame.payload(),
+        hops: frame.hops(),
+        link: sender.ports[frame.input.index()].link,
+        leg: frame.leg(),
+        measured: connection.is_measured && network.recording.window.from() <= cx.now(),
+    };
+    counter.count_delivered(delivery, network, cx);
 }
 
 #[inline(always)]

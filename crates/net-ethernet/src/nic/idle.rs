@@ -35,6 +35,11 @@ impl<S> IdleConnections<S> {
     }
 
     #[inline(always)]
+    pub fn has(&self, key: (EndpointId, Lane)) -> bool {
+        !self.0.is_empty() && self.0.get(key).is_some()
+    }
+
+    #[inline(always)]
     pub fn take(&mut self, key: (EndpointId, Lane), now: Time) -> Option<S> {
         if self.0.is_empty() {
             return None;

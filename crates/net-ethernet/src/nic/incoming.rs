@@ -15,7 +15,7 @@ use warpsim_net_topology::packet::Leg;
 use super::pacer::ConnectionId;
 use super::packet_set::PacketSet;
 use super::part_queue::{PartQueue, Queued, Span};
-use super::table::Listed;
+use super::table::{Key, Listed};
 use super::terms_cache::TermsCache;
 
 /// What every packet needs comes first.
@@ -75,6 +75,21 @@ pub struct Expected {
     pub has_come: bool,
 }
 
+impl Expected {
+    /// The first part of a connection, from its `first` sequence number on.
+    #[inline(always)]
+    pub fn queued(
+        manifest: Manifest,
+        (first, packets): (u32, u32),
+        is_tracked: bool,
+        network: &Network,
+    ) -> Queued<Self> {
+        let is_measured = network.recording.window.admits(manifest.created);
+        let notes = Self { manifest, is_measured, is_tracked, has_come: false };
+        Queued { span: Span { first, start: 0, packets }, notes }
+    }
+}
+
 /// An acknowledgement that waits for more packets to cover.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct HeldAck {
@@ -101,18 +116,8 @@ pub enum Reception {
 
 impl Listed for Incoming {
     #[inline(always)]
-    fn peer(&self) -> EndpointId {
-        self.source
-    }
-
-    #[inline(always)]
-    fn lane(&self) -> Option<Lane> {
-        self.lane
-    }
-
-    #[inline(always)]
-    fn first(&self) -> u32 {
-        self.first
+    fn key(&self) -> Key {
+        Key { peer: self.source, lane: self.lane, first: self.first }
     }
 
     fn firsts(&self) -> impl Iterator<Item = u32> {

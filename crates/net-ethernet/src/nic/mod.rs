@@ -26,6 +26,7 @@ mod handle;
 mod held_telemetry;
 mod idle;
 mod incoming;
+mod intake;
 pub mod link_layer;
 mod pacer;
 mod packet_set;

@@ -1,6 +1,7 @@
 //! Bringing into the cache what a NIC is about to use. Each step reads only what the one before has fetched.
 
 use warpsim_model::{Packets, Time, prefetch_one};
+use warpsim_net_design::Network;
 use warpsim_net_design::wire::event::Announcement;
 use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_design::wire::signal::Signal;
@@ -36,7 +37,7 @@ impl Endpoint {
     /// Prefetches what leads to the connections of some `frames`.
     #[inline(always)]
     pub fn fetch_early(&self, frames: &Packets) {
-        if !self.prefetch_connections() {
+        if !self.prefetch_connections() || frames.len() <= mode(0) {
             self.sender.ready.prefetch();
             self.sender.timers.prefetch();
             self.host.prefetch();
@@ -48,29 +49,48 @@ impl Endpoint {
 
     /// Prefetches the first of those connections, or else the records of its only one.
     #[inline(always)]
-    pub fn fetch_late(&self, frames: &Packets) {
+    pub fn fetch_late(&self, frames: &Packets, network: &Network) {
         let sender = &self.sender;
         if self.has_few_connections() {
             let answered = read(frames).filter(Frame::is_answer).map(|answer| answer.sequence);
             sender.connections.latest().inspect(|connection| connection.prefetch_records(answered));
+            if frames.len() <= mode(0) {
+                self.host.prefetch_first_role();
+                sender.timers.prefetch_timeout(0);
+            }
             return;
         }
-        sender.timers.prefetch_upcoming();
+        let start = frames.peek_time().unwrap_or(sender.wake_at.min(sender.timers.alarm()));
+        if mode(1) > 0 {
+            for timer in sender.timers.upcoming(start.saturating_add(network.least_delay_except_downlinks)) {
+                match timer {
+                    _ if mode(1) == 2 => self.prefetch_for(timer),
+                    Timer::AckDue(handle) => self.receiver.connections.prefetch_page_of(handle),
+                    Timer::Timeout(handle) => sender.connections.prefetch_page_of(handle),
+                    _ => {}
+                }
+            }
+        }
+        sender.prefetch_pages(mode(2));
         self.host.prefetch_first_role();
         for frame in read(frames) {
             match frame.is_answer() {
+                _ if mode(3) == 1 => self.prefetch_connection(&frame),
+                _ if mode(3) == 2 => {}
                 true => sender.connections.prefetch_page(frame.source()),
                 false => self.receiver.connections.prefetch_page(frame.source()),
             }
         }
-        read(frames).take(FRAMES_AHEAD).for_each(|frame| self.prefetch_connection(&frame));
+        read(frames).take(mode(4)).for_each(|frame| self.prefetch_connection(&frame));
         sender.prefetch_next();
     }
 
     /// Prefetches the connection of a frame that is a few behind the first.
     #[inline(always)]
     pub(super) fn fetch_ahead(&self, frames: &Packets) {
-        if let Some((_, port, header)) = frames.get(FRAMES_AHEAD).filter(|_| !self.has_few_connections()) {
+        if let Some((_, port, header)) =
+            frames.get(mode(4)).filter(|_| mode(3) != 1 && !self.has_few_connections())
+        {
             self.prefetch_connection(&Frame::read(port, header));
         }
     }
@@ -87,7 +107,12 @@ impl Endpoint {
     fn prefetch_entry(&self, frame: &Frame) {
         match frame.is_answer() {
             true => self.sender.connections.prefetch_entry(frame.source()),
-            false => self.receiver.connections.prefetch_entry(frame.source()),
+            false => {
+                self.receiver.connections.prefetch_entry(frame.source());
+                if self.receiver.connections.has_seeds() {
+                    self.receiver.connections.prefetch_seed(frame.source());
+                }
+            }
         }
     }
 
@@ -106,11 +131,15 @@ impl Endpoint {
     #[inline(always)]
     pub fn fetch_early_for(&self, event: &Event) {
         match *event {
-            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_entry(source),
+            Event::Manifest(Announcement { source, .. }) => {
+                self.receiver.connections.prefetch_entry(source);
+                self.receiver.connections.prefetch_seed(source);
+            }
             Event::Signal(Signal::Sequel { .. }) => {}
             _ => {
                 self.host.prefetch();
                 self.sender.timers.prefetch();
+                self.sender.connections.prefetch_free_slots();
             }
         }
     }
@@ -138,7 +167,7 @@ impl<L: LinkLayer> Endpoint<L> {
 
     #[inline(always)]
     pub(super) fn prefetch_for_later_timer(&self) {
-        self.sender.timers.upcoming(Time::MAX).nth(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
+        self.sender.timers.after(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
     }
 
     /// Prefetches those of the first few timers, if any is due up to the time `through`.
@@ -157,4 +186,12 @@ impl<L: LinkLayer> Endpoint<L> {
 #[inline(always)]
 fn read(frames: &Packets) -> impl Iterator<Item = Frame> {
     frames.iter().map(|(_, port, header)| Frame::read(port, header))
+}
+
+static MODE: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+    std::env::var("M").unwrap_or("2,1,8,0,2".into()).split(',').map(|it| it.parse().unwrap()).collect()
+});
+#[inline(always)]
+fn mode(nth: usize) -> usize {
+    MODE[nth]
 }

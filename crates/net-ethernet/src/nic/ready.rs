@@ -79,6 +79,12 @@ impl Ready {
         }
     }
 
+    /// The one at the front has a new `handle`.
+    #[inline(always)]
+    pub fn rename_front(&mut self, queue: usize, handle: Handle) {
+        self.queue(queue).front = Some(handle);
+    }
+
     /// The one at the front leaves.
     #[inline(always)]
     pub fn pop(&mut self, queue: usize) {

@@ -4,30 +4,61 @@
 //! forget a part as soon as that and all earlier ones have come. A connection goes with its last part.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
-use warpsim_net_base::ids::EndpointId;
+use warpsim_model::{Bytes, Impossible, Portable, Time, ensure};
+use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_design::Network;
-use warpsim_net_design::part::parts;
+use warpsim_net_design::part::{Part, parts};
 use warpsim_net_design::wire::event::Manifest;
 use warpsim_net_figures::observation::Message;
 
 use super::handle::Handle;
 use super::incoming::{Expected, Incoming};
 use super::part_queue::{Queued, Span};
-use super::table::{Listed, Table};
+use super::table::{Key, Listed, Table};
 use super::terms_cache::TermsCache;
 use super::timers::Timers;
+
+/// The connection for a message of several packets stays a seed if the receiver has so many others.
+const BESIDE_SEED: u32 = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Receiver {
-    pub connections: Table<Incoming>,
+    pub connections: Table<Incoming, Seed>,
     #[serde(skip)]
     pub terms: TermsCache,
     /// The messages that have several parts, or that are to be recorded: by their source and their first packet.
     tracked: BTreeMap<(EndpointId, u32), Tracked>,
+}
+
+/// The manifest of a message that has one part and is not tracked, and none of whose packets has come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[repr(Rust, packed(4))]
+pub struct Seed {
+    first: u32,
+    size: NonZeroU32,
+    created: Time,
+    entry: EntryId,
+    tag: u32,
+    origin: i16,
+}
+
+const _: () = assert!(size_of::<Option<(u32, (u32, Seed))>>() == 32);
+
+impl Seed {
+    #[inline(always)]
+    fn of(Manifest { first, size, created, entry, tag, origin }: Manifest) -> Option<Self> {
+        Some(Self { first, size: NonZeroU32::new(size.0.try_into().ok()?)?, created, entry, tag, origin })
+    }
+
+    #[inline(always)]
+    pub fn manifest(self) -> Manifest {
+        let Self { first, size, created, entry, tag, origin } = self;
+        Manifest { first, size: Bytes(size.get().into()), created, entry, tag, origin }
+    }
 }
 
 /// How far the parts of one message have got.
@@ -53,8 +84,23 @@ pub struct Ended {
 }
 
 impl Receiver {
-    #[inline]
+    #[inline(always)]
     pub fn expect(&mut self, source: EndpointId, manifest: Manifest, network: &Network) {
+        let is_short = manifest.size.0 <= network.transport.mtu.into();
+        let may_wait = is_short
+            || self.connections.len() >= BESIDE_SEED
+                && network.nic().connections.is_none_or(|count| count == 1);
+        match Seed::of(manifest) {
+            Some(seed) if may_wait && !network.recording.messages && !self.connections.has(source) => {
+                self.connections.sow(source, seed);
+            }
+            _ => self.expect_on_connections(source, manifest, network),
+        }
+    }
+
+    #[inline(never)]
+    fn expect_on_connections(&mut self, source: EndpointId, manifest: Manifest, network: &Network) {
+        self.sprout(source, network);
         let parts = parts(manifest, network);
         let (missing, is_recorded) = (parts.len() as u16, network.recording.messages);
         let is_tracked = missing > 1 || is_recorded;
@@ -64,17 +110,32 @@ impl Receiver {
                 Tracked { manifest, missing, open, delivered, has_failed: false, is_acknowledged: true };
             self.tracked.insert((source, manifest.first), all);
         }
-        let is_measured = network.recording.window.admits(manifest.created);
-        let notes = Expected { manifest, is_measured, is_tracked, has_come: false };
         for part in parts {
-            let span = Span { first: part.first, start: 0, packets: part.packets };
-            let new = || Incoming::new(source, part.lane, Queued { span, notes });
-            let (_, connection) = self.connections.open((source, part.lane, part.first), new);
-            if connection.first() != part.first {
+            let queued = Expected::queued(manifest, (part.first, part.packets), is_tracked, network);
+            if let Some((_, connection)) = self.connections.join(key_of(source, part)) {
                 let start = connection.parts.newest().span.end();
-                connection.parts.push(Queued { span: Span { start, ..span }, notes });
+                connection.parts.push(Queued { span: Span { start, ..queued.span }, ..queued });
+            } else {
+                let serial = self.connections.draw_serial();
+                self.connections
+                    .add(serial, key_of(source, part), || Incoming::new(source, part.lane, queued));
             }
         }
+    }
+
+    /// Makes the connection of a source's seed, if it has one.
+    #[inline(always)]
+    pub fn sprout(&mut self, source: EndpointId, network: &Network) {
+        if let Some((serial, seed)) = self.connections.take_seed(source) {
+            self.plant((serial, source), seed.manifest(), network);
+        }
+    }
+
+    #[inline(never)]
+    pub fn plant(&mut self, (serial, source): (u32, EndpointId), manifest: Manifest, network: &Network) {
+        let part = parts(manifest, network).next().expect("a message has a part");
+        let queued = Expected::queued(manifest, (part.first, part.packets), false, network);
+        self.connections.add(serial, key_of(source, part), || Incoming::new(source, part.lane, queued));
     }
 
     /// Notes that the packet with a `sequence` number has completed its part. Returns its message if that is now whole.
@@ -159,8 +220,14 @@ impl Receiver {
         let missing = parts.filter(|(_, part)| !part.is_tracked && !part.has_come);
         let missing = missing.map(|(from, part)| (from, part.manifest, Time::MAX));
         let tracked = self.tracked.iter().map(|(&(from, _), all)| (from, all.manifest, all.delivered));
-        let mut all = Vec::from_iter(missing.chain(tracked));
+        let waiting = self.connections.seeds().map(|(from, seed)| (from, seed.manifest(), Time::MAX));
+        let mut all = Vec::from_iter(missing.chain(tracked).chain(waiting));
         all.sort_unstable_by_key(|&(from, manifest, _)| (from, manifest.first));
         all.into_iter().map(move |(from, manifest, delivered)| Message::new(from, me, manifest, delivered))
     }
+}
+
+#[inline(always)]
+fn key_of(source: EndpointId, Part { lane, first, .. }: Part) -> Key {
+    Key { peer: source, lane, first }
 }

@@ -26,15 +26,20 @@ impl<L: LinkLayer> Sender<L> {
     pub fn on_wake(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) {
         self.wake_at = Time::MAX;
         // Nearly always there is one link and one class, whose turn a routine packet has.
-        if let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue())
-            && port.paused == 0
-            && (port.free_at > cx.now()
-                || self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx))
-        {
-            self.wake_at = self.ports[0].free_at;
-            return;
+        let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue()) else {
+            return self.serve(network, cx);
+        };
+        if port.paused != 0 {
+            return self.serve(network, cx);
         }
-        self.serve(network, cx);
+        if port.free_at <= cx.now() && !self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx)
+        {
+            self.send_any_data(0, network, cx);
+            if self.next_turn(0, Shape::SINGLE).is_none() {
+                return;
+            }
+        }
+        self.wake_at = self.ports[0].free_at.max(cx.now());
     }
 
     pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
@@ -193,10 +198,33 @@ impl<L: LinkLayer> Sender<L> {
     }
 
     /// As [`Self::send_data`], for any packet, and even if the link is not free yet.
-    #[inline(never)]
+    #[inline(always)]
     fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
-        let shape = network.nic().shape;
-        while let Some((handle, queue)) = self.next_turn(plane, shape) {
+        match network.nic().shape {
+            Shape { planes: 1, classes: 1, .. } => self.send_any_single(network, cx),
+            _ => self.send_any_other(plane, network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn send_any_single(&mut self, network: &Network, cx: &mut Context<L>) {
+        self.send_any_as(0, Shape::SINGLE, network, cx);
+    }
+
+    #[inline(never)]
+    fn send_any_other(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
+        self.send_any_as(plane, network.nic().shape, network, cx);
+    }
+
+    #[inline(always)]
+    fn send_any_as(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
+        while let Some((mut handle, queue)) = self.next_turn(plane, shape) {
+            if let Some(peer) = handle.peer_of_seed() {
+                // A later message may have made it sprout.
+                let sprouted = self.sprout(peer, network).or_else(|| self.connections.oldest(peer));
+                handle = sprouted.expect("a connection can't end before it has sent anything");
+                self.ready.rename_front(queue, handle);
+            }
             let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
             let start = port.free_at.max(cx.now());
             // While it waited it may have ended, or its window may have shrunk.
@@ -277,6 +305,20 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     fn prefetch_for_sending(&self, handle: Handle) {
         self.connections.prefetch_part::<{ Connection::BYTES_FOR_SENDING }>(handle);
+    }
+
+    /// Finds the pages of those that send in so many turns.
+    #[inline(always)]
+    pub fn prefetch_pages(&self, turns: usize) {
+        for turns in TURNS_AHEAD + 1..=turns {
+            match self.ready.behind_front(0, turns) {
+                Some(handle) => match handle.peer_of_seed() {
+                    Some(_) => self.prefetch_for_sending(handle),
+                    None => self.connections.prefetch_page_of(handle),
+                },
+                None => break,
+            }
+        }
     }
 
     /// Prefetches those that send before that one.

@@ -3,24 +3,20 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Portable, Random, Time, ensure};
 use warpsim_net_base::ids::{EndpointId, PortId};
 use warpsim_net_design::Network;
-use warpsim_net_design::part::{Part, parts};
-use warpsim_net_design::wire::event::{Announcement, Event};
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
 use warpsim_net_design::wire::signal::{Loss, Signal};
 use warpsim_net_design::wire::telemetry::Record;
-use warpsim_net_device::host::view::HostInterface;
 use warpsim_net_device::link_layer::link_end::Far;
 use warpsim_net_device::out_of_band;
-use warpsim_net_device::submission::Submission;
 use warpsim_net_device::timer::next_check;
 use warpsim_net_figures::observation::Observation;
 use warpsim_net_figures::readings::ConnectionReading;
 use warpsim_net_figures::stall::{SenderStalls, WindowStall};
 
-use super::connection::{Congestion, Connection, Expiry, Insistence, NicContext, WaitsFor};
+use super::connection::{Congestion, Connection, Expiry, Insistence, NicContext, Seed, WaitsFor};
 use super::handle::Handle;
 use super::idle::IdleConnections;
 use super::link_layer::{Context, LinkLayer};
@@ -51,7 +47,7 @@ pub struct Sender<L: LinkLayer> {
     #[serde(with = "warpsim_model::in_bulk")]
     pub ports: Vec<Port>,
     pub ready: Ready,
-    pub(super) connections: Table<Connection>,
+    pub(super) connections: Table<Connection, Seed>,
     /// Those of its receiving half too.
     pub(super) timers: Timers,
     /// No data packet is to start sooner, in any plane.
@@ -59,10 +55,10 @@ pub struct Sender<L: LinkLayer> {
     /// When a request for grants, of any connection, was last answered after more than a timeout. A prompt answer says nothing
     /// of another connection's silence: that one may be cut off, and must not back off.
     late_answer_at: Time,
-    next_sequence: u32,
-    idle: IdleConnections<Congestion>,
+    pub(super) next_sequence: u32,
+    pub(super) idle: IdleConnections<Congestion>,
     #[serde(skip)]
-    terms: TermsCache,
+    pub(super) terms: TermsCache,
     pub messages_sent: u64,
     pub retransmitted: u64,
     /// The messages that it has given up because of `transport.max_trims`.
@@ -111,7 +107,12 @@ impl<L: LinkLayer> Sender<L> {
 
     pub fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
         let nic = NicContext { design: network.nic(), me: self.id, now, waiting_flows: 0 };
-        self.connections.iter().filter(|it| it.destination == peer).map(|it| it.read(nic)).collect()
+        let waiting = self.connections.seeds().filter(|&(other, _)| other == peer).map(|(_, seed)| {
+            let terms = seed.terms((self.id, peer), None, &mut TermsCache::default(), network);
+            Connection::new(peer, seed, &terms, network).read(nic)
+        });
+        let busy = self.connections.iter().filter(|it| it.destination == peer);
+        busy.map(|it| it.read(nic)).chain(waiting).collect()
     }
 
     /// Takes an acknowledgement or a grant. Returns its connection if there is anything to [act on](Self::act_on_answer).
@@ -137,6 +138,7 @@ impl<L: LinkLayer> Sender<L> {
             ensure!(answer.sequence < self.next_sequence, "a packet is answered that has not been sent");
             return Ok(None);
         };
+        connection.queue.prefetch();
         connection.on_answer((answer, kind), packet, nic, network)?;
         // One that has watched a packet has no timer.
         set_timer((handle, connection), &mut self.timers, nic.now);
@@ -266,7 +268,7 @@ impl<L: LinkLayer> Sender<L> {
 
     /// Asks whether a connection's [silent planes](super::plane_watch) are back, if it is time to.
     #[inline]
-    fn probe_planes(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
+    pub(super) fn probe_planes(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
         let nic = self.nic(network, cx);
         let Some(connection) = self.connections.get(handle).filter(|it| it.has_silent_planes()) else {
             return;
@@ -332,43 +334,6 @@ impl<L: LinkLayer> Sender<L> {
         Some(packets)
     }
 
-    /// Puts a part of a message on its connection.
-    #[inline(always)]
-    fn enqueue(&mut self, (to, class): (EndpointId, u8), part: Part, network: &Network, cx: &mut Context<L>) {
-        let nic = self.nic(network, cx);
-        let (handle, connection) = self.connections.open(
-            (to, part.lane, part.first),
-            #[inline(always)]
-            || {
-                Connection::new(
-                    (to, class),
-                    part,
-                    (&mut self.idle, &mut self.terms, &mut self.random),
-                    nic,
-                    network,
-                )
-            },
-        );
-        let is_new = connection.first() == part.first;
-        let had_backlog = !is_new && connection.has_backlog();
-        if !is_new {
-            if connection.has_sent_all() {
-                let (source, since, bytes) = (self.id, connection.first(), connection.queue.bytes as u32);
-                let sequel = Signal::Sequel { source, first: part.first, since, bytes };
-                out_of_band::send_ahead(source, to, L::event(sequel), network, cx);
-            }
-            connection.queue.push(part);
-        }
-        connection.has_yet_to_ask |= !had_backlog && nic.design.needs.grants.is_some();
-        if !had_backlog && connection.waits_for == WaitsFor::Answer {
-            self.schedule(handle, network, cx);
-        }
-        // A connection of short messages never lasts until its timer.
-        if self.has_met_silence {
-            self.probe_planes(handle, network, cx);
-        }
-    }
-
     /// For a connection that has no credit for a new message. Its last packet asked for nothing, so its receiver may
     /// never grant more.
     #[cold]
@@ -387,45 +352,10 @@ impl<L: LinkLayer> Sender<L> {
     }
 }
 
-impl<L: LinkLayer> HostInterface<L::Model> for Sender<L> {
-    fn id(&self) -> EndpointId {
-        self.id
-    }
-
-    fn next_sequence(&self) -> u32 {
-        self.next_sequence
-    }
-
-    fn bandwidth(&self, network: &Network) -> Bandwidth {
-        Bandwidth(self.ports.iter().map(|port| network.links[port.link].bandwidth.0).sum())
-    }
-
-    fn submit(
-        &mut self,
-        message: Submission,
-        network: &Network,
-        cx: &mut Context<L>,
-    ) -> Result<(), Impossible> {
-        let manifest = message.numbered(&mut self.next_sequence, &network.transport)?.manifest;
-        let (to, class) = (message.destination, network.classes[manifest.entry.index()]);
-        self.messages_sent += 1;
-        out_of_band::send_ahead(
-            self.id,
-            to,
-            Event::Manifest(Announcement { source: self.id, manifest }),
-            network,
-            cx,
-        );
-        parts(manifest, network).for_each(|part| self.enqueue((to, class), part, network, cx));
-        self.serve(network, cx);
-        Ok(())
-    }
-}
-
 /// The connection that has a packet, and the packet's number there.
 #[inline(always)]
 fn find(
-    connections: &mut Table<Connection>,
+    connections: &mut Table<Connection, Seed>,
     destination: EndpointId,
     sequence: u32,
 ) -> Option<(Handle, &mut Connection, u32)> {

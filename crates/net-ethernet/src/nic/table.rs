@@ -1,6 +1,9 @@
 //! The busy connections at one half of a NIC, side by side in a list. There are nearly always a few, but may be millions.
 //!
 //! Most peers have one connection, and a single entry of eight bytes leads to it, both from a frame and from a new message.
+//!
+//! An all-to-all opens hundreds at once, most of which wait long for their first packet. Until then such a one is a *seed* of
+//! 32 bytes, in a map by its peer. It *sprouts* in the slot that was freed last, which is still in the cache.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -23,15 +26,30 @@ const WORD: usize = u64::BITS as usize;
 
 /// What a table asks of a connection.
 pub trait Listed {
-    fn peer(&self) -> EndpointId;
+    fn key(&self) -> Key;
 
-    fn lane(&self) -> Option<Lane>;
-
-    /// The sequence number of the packet with which it got busy.
-    fn first(&self) -> u32;
-
-    /// Those with which its parts begin, in order.
+    /// The sequence numbers with which its parts begin, in order.
     fn firsts(&self) -> impl Iterator<Item = u32>;
+
+    #[inline(always)]
+    fn peer(&self) -> EndpointId {
+        self.key().peer
+    }
+
+    #[inline(always)]
+    fn first(&self) -> u32 {
+        self.key().first
+    }
+}
+
+/// What a connection is found by, or a part that needs one.
+#[derive(Clone, Copy)]
+pub struct Key {
+    pub peer: EndpointId,
+    /// Unless it ends with its one message.
+    pub lane: Option<Lane>,
+    /// The sequence number of its first packet.
+    pub first: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -43,18 +61,22 @@ struct Slot<C> {
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
-pub struct Table<C> {
+pub struct Table<C, S> {
     slots: Vec<Slot<C>>,
     /// The last entry of `sole` that was used.
     #[serde(skip)]
     recent: Recent,
     used: u32,
-    /// The slot after the one that was taken last.
+    /// The slot that was freed last, or the one after that which was taken last.
     cursor: u32,
     /// By peer: one more than the slot of its only connection; or else what it has, if it has had several at once.
     sole: FlatMap<NonZeroU32>,
     crowds: Option<Box<FlatMap<Crowd>>>,
+    /// By peer, with their serials. Such a peer has no other connection.
+    seeds: FlatMap<(u32, S)>,
     next_serial: u32,
+    /// Whether it has had more than a few of either since it was last empty.
+    has_grown: bool,
     /// A bit for each slot that is free.
     free: Vec<u64>,
 }
@@ -92,7 +114,7 @@ impl Crowd {
         let firsts = std::iter::once(first).chain(connection.firsts().filter(|&other| other != first));
         Self {
             by_first: firsts.map(|first| (first, slot)).collect(),
-            by_lane: Vec::from_iter(connection.lane().map(|lane| (lane, slot))),
+            by_lane: Vec::from_iter(connection.key().lane.map(|lane| (lane, slot))),
         }
     }
 
@@ -106,9 +128,9 @@ impl Crowd {
     }
 }
 
-impl<C> Default for Table<C> {
+impl<C, S> Default for Table<C, S> {
     fn default() -> Self {
-        let (recent, sole) = Default::default();
+        let (recent, sole, seeds) = Default::default();
         Self {
             slots: Vec::new(),
             recent,
@@ -117,12 +139,14 @@ impl<C> Default for Table<C> {
             free: Vec::new(),
             sole,
             crowds: None,
+            seeds,
             next_serial: 0,
+            has_grown: false,
         }
     }
 }
 
-impl<C: Listed> Table<C> {
+impl<C: Listed, S> Table<C, S> {
     #[inline(always)]
     pub fn get(&mut self, handle: Handle) -> Option<&mut C> {
         self.at(handle.slot).filter(|(own, _)| own.serial == handle.serial).map(|(_, connection)| connection)
@@ -157,7 +181,7 @@ impl<C: Listed> Table<C> {
         self.at(self.recent.slot).map(|(_, connection)| connection)
     }
 
-    #[inline(never)]
+    #[inline]
     fn search(&mut self, peer: EndpointId, sequence: u32) -> Option<u32> {
         if let Some(slot) = self.sole.get(peer.0) {
             self.recent = Recent { peer, slot: slot.get() - 1 };
@@ -172,38 +196,100 @@ impl<C: Listed> Table<C> {
         Some(crowd.by_first[crowd.place_of(sequence)?].1)
     }
 
-    /// The connection for a part that begins with the packet `first`, and is later than all others. That is the one of its
-    /// `lane` if that is busy, and otherwise a new one.
+    /// Whether a `peer` has any connection, or a seed.
     #[inline(always)]
-    pub fn open(
-        &mut self,
-        (peer, lane, first): (EndpointId, Option<Lane>, u32),
-        make: impl FnOnce() -> C,
-    ) -> (Handle, &mut C) {
-        let vacancy = self.vacancy();
-        let slot = self.list((peer, lane, first), vacancy);
-        if slot == vacancy {
-            if slot as usize == self.slots.len() {
-                self.extend();
+    pub fn has(&self, peer: EndpointId) -> bool {
+        self.sole.get(peer.0).is_some()
+            || self.seeds.get(peer.0).is_some()
+            || self.crowds.as_ref().is_some_and(|crowds| crowds.get(peer.0).is_some())
+    }
+
+    /// For a new connection.
+    #[inline(always)]
+    pub fn draw_serial(&mut self) -> u32 {
+        let next = self.next_serial.wrapping_add(1);
+        std::mem::replace(&mut self.next_serial, next)
+    }
+
+    /// Keeps a `seed` for a `peer` that [has](Self::has) nothing.
+    #[inline(always)]
+    pub fn sow(&mut self, peer: EndpointId, seed: S) -> Handle {
+        let serial = self.draw_serial();
+        self.seeds.entry(peer.0, || (serial, seed));
+        self.has_grown |= self.seeds.len() > SPARE_SLOTS;
+        Handle::of_seed(serial, peer)
+    }
+
+    /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection, or else [settle](Self::settle).
+    #[inline(always)]
+    pub fn take_seed(&mut self, peer: EndpointId) -> Option<(u32, S)> {
+        if self.seeds.is_empty() { None } else { self.seeds.remove(peer.0) }
+    }
+
+    pub fn seeds(&self) -> impl Iterator<Item = (EndpointId, &S)> {
+        self.seeds.iter().map(|(peer, (_, seed))| (EndpointId(peer), seed))
+    }
+
+    /// The connection that a `peer` has had for longest.
+    pub fn oldest(&mut self, peer: EndpointId) -> Option<Handle> {
+        let sole = self.sole.get(peer.0).map(|slot| slot.get() - 1);
+        let slot = sole.or_else(|| Some(self.crowd(peer)?.by_first.front()?.1))?;
+        self.at(slot).map(|(handle, _)| handle)
+    }
+
+    /// The busy connection, if any, that takes a part which is later than all others. Its peer must have no seed.
+    #[inline(always)]
+    pub fn join(&mut self, Key { peer, lane, first }: Key) -> Option<(Handle, &mut C)> {
+        let lane = lane?;
+        let slot = match self.sole.get(peer.0) {
+            Some(slot) => slot.get() - 1,
+            None => {
+                let crowd = self.crowd(peer)?;
+                let (_, slot) = crowd.by_lane[crowd.by_lane.binary_search_by_key(&lane, |it| it.0).ok()?];
+                crowd.by_first.push_back((first, slot));
+                slot
             }
-            self.free[slot as usize / WORD] &= !(1 << (slot as usize % WORD));
-            self.prefetch_slot(slot + 2);
-            let place = &mut self.slots[slot as usize];
-            place.serial = self.next_serial;
-            // To drop what is there, it would have to read it.
-            std::mem::forget(place.connection.replace(make()));
-            (self.cursor, self.used, self.next_serial) =
-                (slot + 1, self.used + 1, self.next_serial.wrapping_add(1));
+        };
+        self.at(slot).filter(|(_, connection)| connection.key().lane == Some(lane))
+    }
+
+    /// Adds the connection for a part that could [join](Self::join) none.
+    #[inline(always)]
+    pub fn add(&mut self, serial: u32, key: Key, make: impl FnOnce() -> C) -> (Handle, &mut C) {
+        let slot = self.take_slot(key);
+        let place = &mut self.slots[slot as usize];
+        place.serial = serial;
+        // To drop what is there, it would have to read it.
+        std::mem::forget(place.connection.replace(make()));
+        (Handle { serial, slot }, place.connection.as_mut().expect("it has just been made"))
+    }
+
+    #[inline(never)]
+    fn take_slot(&mut self, key: Key) -> u32 {
+        let slot = self.vacancy();
+        if slot as usize == self.slots.len() {
+            self.extend();
         }
-        self.at(slot).expect("a connection is listed only while it is here")
+        self.free[slot as usize / WORD] &= !(1 << (slot as usize % WORD));
+        (self.cursor, self.used) = (slot + 1, self.used + 1);
+        if !self.is_taken(slot + 2) {
+            self.prefetch_slot(slot + 2);
+        }
+        let is_alone = self.crowds.as_ref().is_none_or(|crowds| crowds.get(key.peer.0).is_none())
+            && self.sole.entry(key.peer.0, || NonZeroU32::MIN.saturating_add(slot)).get() == slot + 1;
+        match is_alone {
+            true => self.recent = Recent { peer: key.peer, slot },
+            false => self.list_in_crowd(key, slot),
+        }
+        slot
     }
 
     /// The slot for the next connection. They are taken in turn, so that the connections of a burst lie in the order in which
-    /// they are served. It is a new one if few are free, since finding those could take long.
+    /// they are served. It is a new one if very few are free, since finding those could take long.
     #[inline(always)]
     fn vacancy(&self) -> u32 {
         let (slots, cursor) = (self.slots.len(), self.cursor as usize);
-        if slots - self.used as usize <= slots / WORD {
+        if slots - self.used as usize <= slots / (WORD * WORD) {
             return slots as u32;
         }
         let later = self.free.get(cursor / WORD).map_or(0, |word| word >> (cursor % WORD));
@@ -215,6 +301,13 @@ impl<C: Listed> Table<C> {
         (word * WORD) as u32 + self.free[word].trailing_zeros()
     }
 
+    /// Whether a `slot` has a connection. It does not read the slot.
+    #[inline(always)]
+    pub fn is_taken(&self, slot: u32) -> bool {
+        let slot = slot as usize;
+        slot < self.slots.len() && self.free[slot / WORD] >> (slot % WORD) & 1 == 0
+    }
+
     #[inline(never)]
     fn extend(&mut self) {
         if self.slots.len() < SPARE_SLOTS {
@@ -222,33 +315,23 @@ impl<C: Listed> Table<C> {
         }
         self.slots.resize_with(self.slots.len() + 1, || Slot { serial: 0, connection: None });
         self.free.resize(self.slots.len().div_ceil(WORD), 0);
+        self.has_grown |= self.slots.len() > SPARE_SLOTS;
     }
 
-    /// The slot for a part, which is the `vacancy` if it needs a new connection.
+    /// For a new connection whose peer has others.
     #[inline(never)]
-    fn list(&mut self, (peer, lane, first): (EndpointId, Option<Lane>, u32), vacancy: u32) -> u32 {
-        if self.crowds.as_ref().is_none_or(|crowds| crowds.get(peer.0).is_none()) {
-            let slot = self.sole.entry(peer.0, || NonZeroU32::MIN.saturating_add(vacancy)).get() - 1;
-            let other = (slot != vacancy).then(|| self.at(slot)).flatten().map(|(_, other)| other);
-            let Some(other) = other.filter(|other| lane.is_none() || other.lane() != lane) else {
-                self.recent = Recent { peer, slot };
-                return slot;
-            };
-            let crowd = Crowd::of(other, slot);
+    fn list_in_crowd(&mut self, Key { peer, lane, first }: Key, slot: u32) {
+        if let Some(other) = self.sole.remove(peer.0).map(|slot| slot.get() - 1) {
+            let crowd =
+                Crowd::of(self.at(other).expect("a connection is listed only while it is here").1, other);
             self.crowds.get_or_insert_default().entry(peer.0, || crowd);
-            self.sole.remove(peer.0);
             self.recent = Recent::default();
         }
         let crowd = self.crowd(peer).expect("it has several");
-        let slot = lane.map_or(vacancy, |lane| match crowd.by_lane.binary_search_by_key(&lane, |it| it.0) {
-            Ok(place) => crowd.by_lane[place].1,
-            Err(place) => {
-                crowd.by_lane.insert(place, (lane, vacancy));
-                vacancy
-            }
-        });
+        if let Some(lane) = lane {
+            crowd.by_lane.insert(crowd.by_lane.partition_point(|it| it.0 < lane), (lane, slot));
+        }
         crowd.by_first.push_back((first, slot));
-        slot
     }
 
     #[inline(always)]
@@ -289,13 +372,16 @@ impl<C: Listed> Table<C> {
         let connection = self.peek(handle).expect("a connection is removed only once");
         let (peer, first) = (connection.peer(), connection.first());
         self.recent = Recent::default();
-        let Some(crowd) = self.crowd(peer) else { return self.sole.remove(peer.0) };
+        let Some(crowd) = self.crowd(peer) else {
+            self.sole.remove(peer.0);
+            return;
+        };
         crowd.unlist(first);
         crowd.by_lane.retain(|&(_, slot)| slot != handle.slot);
         if crowd.by_first.is_empty() {
             self.crowds.take_if(|crowds| {
                 crowds.remove(peer.0);
-                crowds.len() == 0
+                crowds.is_empty()
             });
         }
     }
@@ -303,32 +389,43 @@ impl<C: Listed> Table<C> {
     #[inline(always)]
     fn vacate(&mut self, handle: Handle, timers: &mut Timers, now: Time) {
         self.free[handle.slot as usize / WORD] |= 1 << (handle.slot as usize % WORD);
-        self.used -= 1;
+        (self.used, self.cursor) = (self.used - 1, handle.slot);
+        self.settle(timers, now);
+    }
+
+    /// Starts afresh if it is empty.
+    #[inline(always)]
+    pub fn settle(&mut self, timers: &mut Timers, now: Time) {
         if !self.is_empty() {
             return;
         }
         self.cursor = 0;
-        if self.slots.len() > SPARE_SLOTS {
+        if std::mem::take(&mut self.has_grown) {
             self.slots.clear();
             self.free.clear();
             timers.set(now + GRACE, Timer::Shrink);
         }
     }
 
-    /// Gives back its memory, if it is still empty.
+    /// Gives back its memory, unless it has grown again.
     pub fn shrink(&mut self) {
-        if self.is_empty() {
+        if !self.has_grown {
             self.slots.shrink_to_fit();
             self.free.shrink_to_fit();
+            self.sole.shrink_to_fit();
+            self.seeds.shrink_to_fit();
         }
     }
 
+    /// With its seeds.
+    #[inline(always)]
     pub fn len(&self) -> u32 {
-        self.used
+        self.used + self.seeds.len() as u32
     }
 
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.used == 0
+        self.len() == 0
     }
 
     /// The [recent](Self::recent) one, for reading.
@@ -340,7 +437,7 @@ impl<C: Listed> Table<C> {
     /// Prefetches that, or else the slot for its next connection.
     #[inline(always)]
     pub fn prefetch_latest(&self) {
-        self.prefetch_slot(if self.is_empty() { 0 } else { self.recent.slot });
+        self.prefetch_slot(if self.used == 0 { 0 } else { self.recent.slot });
     }
 
     /// Prefetches what leads to a peer's connections.
@@ -348,6 +445,22 @@ impl<C: Listed> Table<C> {
     pub fn prefetch_entry(&self, peer: EndpointId) {
         self.sole.prefetch(peer.0);
         self.crowds.as_ref().inspect(|crowds| crowds.prefetch(peer.0));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_seed(&self, peer: EndpointId) {
+        self.seeds.prefetch(peer.0);
+    }
+
+    #[inline(always)]
+    pub fn has_seeds(&self) -> bool {
+        !self.seeds.is_empty()
+    }
+
+    /// Prefetches the first line of a connection.
+    #[inline(always)]
+    pub fn prefetch_page_of(&self, handle: Handle) {
+        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_at(slot));
     }
 
     /// Prefetches the first line of what that points to. Several of these find their pages at once, which takes longer than to
@@ -379,12 +492,15 @@ impl<C: Listed> Table<C> {
         self.prefetch_slot(handle.slot);
     }
 
-    /// The same for only so many of its first bytes.
+    /// The same for only so many of its first bytes, or for its seed.
     #[inline(always)]
     pub fn prefetch_part<const BYTES: usize>(&self, handle: Handle) {
         if let Some(slot) = self.slots.get(handle.slot as usize) {
             let offsets = (0..size_of::<Handle>() + BYTES).step_by(align_of::<Slot<C>>());
             offsets.for_each(|offset| prefetch_at(std::ptr::from_ref(slot).wrapping_byte_add(offset)));
+        } else if let Some(peer) = handle.peer_of_seed() {
+            self.seeds.prefetch(peer.0);
+            self.sole.prefetch(peer.0);
         }
     }
 

@@ -17,15 +17,28 @@ pub struct TermsCache(Option<Box<Known>>);
 struct Known {
     /// Where the peer is attached.
     place: (RouterId, LinkKind, Way),
-    /// When a link next dies or comes back.
+    /// When it was worked out, and when a link next dies or comes back.
+    since: Option<Time>,
     until: Time,
     terms: Terms,
 }
 
 impl TermsCache {
     /// As [`NicDesign::terms`](warpsim_net_design::nic::NicDesign::terms), for the NIC `me`, which is always the same of the `ends`.
-    #[inline(never)]
+    #[inline(always)]
     pub fn get(
+        &mut self,
+        (ends, me): ([EndpointId; 2], EndpointId),
+        now: Option<Time>,
+        way: Way,
+        network: &Network,
+    ) -> Terms {
+        let listed = network.nic().tiers.as_ref().and_then(|tiers| tiers.terms(ends, now, way, network));
+        listed.unwrap_or_else(|| self.work_out((ends, me), now, way, network))
+    }
+
+    #[inline(never)]
+    fn work_out(
         &mut self,
         (ends, me): ([EndpointId; 2], EndpointId),
         now: Option<Time>,
@@ -35,14 +48,16 @@ impl TermsCache {
         let peer = if ends[0] == me { ends[1] } else { ends[0] };
         let (router, _, link) = network.placement.attachment(peer, way.plane, &*network.topology);
         let place = (router, link, way);
-        if let Some(known) = self.0.as_ref().filter(|it| it.place == place && now < Some(it.until)) {
+        if let Some(known) =
+            self.0.as_ref().filter(|it| it.place == place && (it.since..Some(it.until)).contains(&now))
+        {
             return known.terms;
         }
         let terms = network.nic().terms(ends, me, now, way, network.parts());
         let until = now.map_or(Time::MAX, |now| network.routing.detours.next_change(now));
         match &mut self.0 {
-            Some(known) => **known = Known { place, until, terms },
-            none => *none = Some(Box::new(Known { place, until, terms })),
+            Some(known) => **known = Known { place, since: now, until, terms },
+            none => *none = Some(Box::new(Known { place, since: now, until, terms })),
         }
         terms
     }

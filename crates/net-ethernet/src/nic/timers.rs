@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time, prefetch_at};
@@ -18,7 +19,7 @@ const REACH_PER_NOTE: Time = Time::from_ns(16);
 const SMALL: usize = 16;
 
 /// Those that are due at one time go off in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
     /// What a receiver has not acknowledged on a connection may have waited long enough.
     AckDue(Handle),
@@ -32,6 +33,51 @@ pub enum Timer {
     Shrink,
 }
 
+/// A timer and when it is due, as one number that has their order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
+struct Entry(u128);
+
+impl Entry {
+    const SLOT_BITS: u32 = 29;
+
+    #[inline(always)]
+    fn new(due: Time, timer: Timer) -> Self {
+        let (kind, Handle { serial, slot }) = match timer {
+            Timer::AckDue(handle) => (0, handle),
+            Timer::NextGrant(pacer) => (1, Handle { serial: pacer.into(), slot: 0 }),
+            Timer::Pace(handle) => (2, handle),
+            Timer::Timeout(handle) => (3, handle),
+            Timer::Shrink => (4, Handle::default()),
+        };
+        let low = (kind << u32::BITS | u64::from(serial)) << Self::SLOT_BITS | u64::from(slot);
+        Self(u128::from(due.0) << u64::BITS | u128::from(low))
+    }
+
+    #[inline(always)]
+    fn due(self) -> Time {
+        Time((self.0 >> u64::BITS) as u64)
+    }
+
+    #[inline(always)]
+    fn timer(self) -> Timer {
+        let (above, slot) = (self.0 as u64 >> Self::SLOT_BITS, self.0 as u32 % (1 << Self::SLOT_BITS));
+        let handle = Handle { serial: above as u32, slot };
+        match above >> u32::BITS {
+            0 => Timer::AckDue(handle),
+            1 => Timer::NextGrant(handle.serial as u16),
+            2 => Timer::Pace(handle),
+            3 => Timer::Timeout(handle),
+            _ => Timer::Shrink,
+        }
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        (self.due(), self.timer()).fmt(f)
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Timers {
@@ -42,6 +88,8 @@ pub struct Timers {
     latest: Time,
     /// Once it has had any.
     lists: Option<Box<Lists>>,
+    /// What the last scan has found, the earliest last.
+    sorted: Vec<Entry>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -52,9 +100,7 @@ struct Lists {
     scanned_until: Time,
     /// By slot: of [`Timer::AckDue`], and of [`Timer::Timeout`].
     notes: [Vec<Note>; 2],
-    /// What the last scan has found, the earliest last.
-    sorted: Vec<(Time, Timer)>,
-    others: BinaryHeap<Reverse<(Time, Timer)>>,
+    others: BinaryHeap<Reverse<Entry>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
@@ -70,14 +116,14 @@ impl Note {
 
 impl Default for Timers {
     fn default() -> Self {
-        Self { alarm: Time::MAX, latest: Time::ZERO, lists: None }
+        Self { alarm: Time::MAX, latest: Time::ZERO, lists: None, sorted: Vec::new() }
     }
 }
 
 impl Default for Lists {
     fn default() -> Self {
-        let (notes, sorted, others) = Default::default();
-        Self { next_scan: Time::MAX, scanned_until: Time::ZERO, notes, sorted, others }
+        let (notes, others) = Default::default();
+        Self { next_scan: Time::MAX, scanned_until: Time::ZERO, notes, others }
     }
 }
 
@@ -98,7 +144,7 @@ impl Timers {
         match timer {
             Timer::AckDue(handle) if due >= lists.scanned_until => lists.note(0, handle, due),
             Timer::Timeout(handle) if due >= lists.scanned_until => lists.note(1, handle, due),
-            _ => lists.others.push(Reverse((due, timer))),
+            _ => lists.others.push(Reverse(Entry::new(due, timer))),
         }
     }
 
@@ -116,42 +162,49 @@ impl Timers {
     pub fn take(&mut self, now: Time, wanted: impl Fn(Timer) -> bool) -> Option<Timer> {
         let lists = self.lists.get_or_insert_default();
         if lists.next_scan <= now {
-            lists.scan(now, wanted);
+            lists.scan(now, wanted, &mut self.sorted);
         }
-        let first = lists.first().filter(|&(due, _)| due <= now);
-        if first.is_some() && lists.sorted.pop_if(|last| Some(*last) == first).is_none() {
+        let first = lists.first(&self.sorted).filter(|first| first.due() <= now);
+        if first.is_some() && self.sorted.pop_if(|last| Some(*last) == first).is_none() {
             lists.others.pop();
         }
-        self.alarm = lists.first().map_or(Time::MAX, |(due, _)| due).min(lists.next_scan);
+        self.alarm = lists.first(&self.sorted).map_or(Time::MAX, Entry::due).min(lists.next_scan);
         if self.alarm == Time::MAX {
-            self.lists = None;
+            (self.lists, self.sorted) = (None, Vec::new());
         }
         if self.alarm < Time::MAX {
             self.latest = self.latest.max(self.alarm);
         } else if self.latest > now {
             self.alarm = self.latest;
         }
-        first.map(|(_, timer)| timer)
+        first.map(Entry::timer)
     }
 
     /// Those that will probably go off next, up to a time.
     #[inline(always)]
     pub fn upcoming(&self, through: Time) -> impl Iterator<Item = Timer> {
-        let sorted = self.lists.iter().flat_map(|lists| lists.sorted.iter().rev());
-        sorted.take_while(move |&&(due, _)| due <= through).map(|&(_, timer)| timer)
+        self.sorted.iter().rev().take_while(move |it| it.due() <= through).map(|it| it.timer())
     }
 
+    /// The one that will probably go off after so many others.
+    #[inline(always)]
+    pub fn after(&self, others: usize) -> Option<Timer> {
+        self.sorted.get(self.sorted.len().wrapping_sub(others + 1)).map(|it| it.timer())
+    }
+
+    /// Prefetches its lists, and the next few to go off.
     #[inline(always)]
     pub fn prefetch(&self) {
         self.lists.as_ref().inspect(|lists| warpsim_model::prefetch_one(&***lists));
-    }
-
-    /// Prefetches the next few, once it has been [prefetched](Self::prefetch) itself.
-    #[inline(always)]
-    pub fn prefetch_upcoming(&self) {
-        if let Some(last) = self.lists.as_ref().and_then(|lists| lists.sorted.last()) {
+        if let Some(last) = self.sorted.last() {
             (0..3).for_each(|line| prefetch_at(std::ptr::from_ref(last).wrapping_byte_sub(64 * line)));
         }
+    }
+
+    /// Prefetches the note of a timeout in this `slot`, once it has been [prefetched](Self::prefetch) itself.
+    #[inline(always)]
+    pub fn prefetch_timeout(&self, slot: usize) {
+        self.lists.as_ref().and_then(|lists| lists.notes[1].get(slot)).inspect(|&note| prefetch_at(note));
     }
 }
 
@@ -167,32 +220,34 @@ impl Lists {
     }
 
     #[inline(always)]
-    fn first(&self) -> Option<(Time, Timer)> {
-        match (self.sorted.last(), self.others.peek()) {
+    fn first(&self, sorted: &[Entry]) -> Option<Entry> {
+        match (sorted.last(), self.others.peek()) {
             (Some(&one), Some(&Reverse(other))) => Some(one.min(other)),
             (one, other) => one.copied().or(other.map(|&Reverse(other)| other)),
         }
     }
 
     #[inline(never)]
-    fn scan(&mut self, now: Time, wanted: impl Fn(Timer) -> bool) {
+    fn scan(&mut self, now: Time, wanted: impl Fn(Timer) -> bool, sorted: &mut Vec<Entry>) {
         let reach =
             LEAST_REACH.max(REACH_PER_NOTE * self.notes.iter().map(|it| it.len() as u64).sum::<u64>());
-        (self.scanned_until, self.next_scan) = (now.saturating_add(reach), Time::MAX);
-        for (notes, timer) in self.notes.iter_mut().zip([Timer::AckDue, Timer::Timeout]) {
+        let (until, mut next_scan) = (now.saturating_add(reach), Time::MAX);
+        for (list, notes) in self.notes.iter_mut().enumerate() {
             for (slot, note) in (0..).zip(notes.iter_mut()) {
-                if { note.due } < self.scanned_until {
-                    let Note { due, serial } = std::mem::replace(note, Note::NONE);
-                    self.sorted.push((due, timer(Handle { serial, slot })));
+                if { note.due } >= until {
+                    next_scan = next_scan.min(note.due);
+                    continue;
                 }
-                self.next_scan = self.next_scan.min(note.due);
+                let Note { due, serial } = std::mem::replace(note, Note::NONE);
+                let timer = if list == 0 { Timer::AckDue } else { Timer::Timeout }(Handle { serial, slot });
+                sorted.extend(wanted(timer).then(|| Entry::new(due, timer)));
             }
             while notes.pop_if(|note| { note.due } == Time::MAX).is_some() {}
             release_spare(notes);
         }
-        self.sorted.retain(|&(_, timer)| wanted(timer));
-        self.sorted.sort_unstable_by(|one, other| other.cmp(one));
-        release_spare(&mut self.sorted);
+        (self.scanned_until, self.next_scan) = (until, next_scan);
+        sorted.sort_unstable_by(|one, other| other.cmp(one));
+        release_spare(sorted);
     }
 }
 

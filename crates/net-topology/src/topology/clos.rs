@@ -300,6 +300,10 @@ impl Topology for Clos {
         self.island.is_none().then(|| self.fork_at(router))
     }
 
+    fn tier_spans(&self) -> Option<Vec<u32>> {
+        Some(self.levels.iter().map(|level| level.span.get()).collect())
+    }
+
     /// Half of the uplinks of each tier that has more than one group.
     fn bisections(&self) -> Vec<(u64, Tier)> {
         let halves = self.levels.iter().enumerate().map(|(number, level)| {

@@ -197,6 +197,10 @@ impl Topology for FatTree {
         })
     }
 
+    fn tier_spans(&self) -> Option<Vec<u32>> {
+        Some(std::iter::once(1).chain((self.middles > 0).then(|| self.half.get())).collect())
+    }
+
     fn waypoints(&self) -> u32 {
         self.leaves
     }

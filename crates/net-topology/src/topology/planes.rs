@@ -135,6 +135,10 @@ impl Topology for Planes {
         self.one.fork(self.twin(router))
     }
 
+    fn tier_spans(&self) -> Option<Vec<u32>> {
+        self.one.tier_spans()
+    }
+
     fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
         self.one.hashed_hop(self.twin_trip(trip), hash)
     }

@@ -38,6 +38,10 @@ impl<R: Relink> Topology for Relinked<R> {
         self.kinds.to_endpoint(router, endpoint, self.whole.endpoint_link_at(router, endpoint))
     }
 
+    fn tier_spans(&self) -> Option<Vec<u32>> {
+        None
+    }
+
     fn first_of_plane(&self, router: RouterId) -> RouterId {
         self.whole.first_of_plane(router)
     }

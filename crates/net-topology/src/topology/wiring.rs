@@ -90,6 +90,13 @@ pub trait Topology: Send + Sync {
         None
     }
 
+    /// For speed only, in a tree whose links are alike in each tier: how many leaves, in a row, each group of a tier has below it, from
+    /// the leaves up. Paths between leaves differ only in how many of those groups part their ends.
+    #[doc(hidden)]
+    fn tier_spans(&self) -> Option<Vec<u32>> {
+        None
+    }
+
     /// For speed only: ECMP's choice among the [`Self::next_hops`], which is `hash` / 2⁶⁴ of the way through them.
     fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
         match self.sole_hop(trip.at, trip.to, Previous { input: PortId(self.ports(trip.at)), class: 0 }) {

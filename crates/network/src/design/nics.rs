@@ -4,9 +4,11 @@ use warpsim_model::{Inputs, Invalid};
 use warpsim_net_design::Network;
 use warpsim_net_design::marking::RouterMarking;
 use warpsim_net_design::nic::NicDesign;
+use warpsim_net_design::nic::tiers::Tiers;
 use warpsim_net_design::scenario::{RouterKind, Scenario};
 use warpsim_net_design::transit::Transits;
 use warpsim_net_design::transports::TransportProtocol;
+use warpsim_net_device::out_of_band;
 
 /// Adds the design of NICs that have connections, and what switches or routers do for those.
 pub fn add_nics(
@@ -35,5 +37,7 @@ pub fn add_nics(
     network.transport.retransmit_after = nic.longest_timeout(network.parts());
     network.transport.window = nic.window.0;
     network.nic = Some(nic);
+    let tiers = Tiers::new(network, |ends| out_of_band::delay_ahead(ends, network));
+    network.nic.as_mut().expect("it has just been added").tiers = tiers;
     Ok(())
 }

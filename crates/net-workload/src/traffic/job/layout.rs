@@ -1,5 +1,7 @@
 //! Where the ranks of a group are: at which endpoints, and in which servers.
 
+use num_integer::gcd;
+
 use super::axes::Axes;
 use super::collective::Spread;
 use super::rings;
@@ -20,10 +22,10 @@ impl Layout {
         for group in groups {
             let group = Vec::from_iter(group.into_iter().map(|rank| entry.members.at(rank)));
             for run in group.chunk_by(|&a, &b| servers.server_of(a) == servers.server_of(b)) {
-                spread.per_server = greatest_common_divisor(spread.per_server, run.len() as u32);
+                spread.per_server = gcd(spread.per_server, run.len() as u32);
             }
             let runs = group.chunk_by(|a, b| a == b).map(|run| run.len() as u32);
-            per_endpoint = runs.fold(per_endpoint, greatest_common_divisor);
+            per_endpoint = runs.fold(per_endpoint, gcd);
             let places = rings::by_server(&group, servers);
             spread.rings = spread.rings.max(rings::count(&places));
             (spread.servers, ranks) = (spread.servers.max(places.len() as u32), group.len() as u32);
@@ -33,8 +35,4 @@ impl Layout {
         }
         Self { ranks, spread: Spread { axes: common_box.unwrap_or_default(), ..spread }, per_endpoint }
     }
-}
-
-fn greatest_common_divisor(a: u32, b: u32) -> u32 {
-    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
 }
