@@ -296,7 +296,12 @@ impl Time {
 
 impl Bandwidth {
     /// How long `size` takes to transmit, rounded up to a picosecond.
+    #[inline]
     pub fn time_for(self, size: Bytes) -> Time {
+        // A division of one word is much quicker.
+        if let Some(bit_picoseconds) = size.0.checked_mul(8 * KILO.pow(4)) {
+            return Time(bit_picoseconds.div_ceil(self.0));
+        }
         let bit_picoseconds = u128::from(size.0) * 8 * u128::from(KILO.pow(4));
         Time(bit_picoseconds.div_ceil(self.0.into()).try_into().unwrap_or(u64::MAX))
     }

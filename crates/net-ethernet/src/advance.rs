@@ -57,7 +57,7 @@ impl Advance<EthernetModel> for Advancer<'_> {
             Device::Switch(switch) => switch.fetch_early(frames),
             Device::Endpoint(endpoint) => {
                 endpoint.fetch_early(frames);
-                events.for_each(|event| endpoint.fetch_early_for(event));
+                endpoint.fetch_early_for(events);
             }
         }
     }
@@ -68,7 +68,7 @@ impl Advance<EthernetModel> for Advancer<'_> {
             Device::Switch(switch) => switch.fetch_late(frames, self.network),
             Device::Endpoint(endpoint) => {
                 endpoint.fetch_late(frames, self.network);
-                events.for_each(|event| endpoint.fetch_late_for(event));
+                endpoint.fetch_late_for(events);
             }
         }
     }

@@ -3,6 +3,7 @@
 #![allow(missing_docs, reason = "only what `warpsim-network` exports is for users")]
 
 pub mod arrival;
+mod awaited;
 mod backlog;
 pub mod bottleneck;
 mod credits;

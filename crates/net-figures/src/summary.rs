@@ -20,6 +20,7 @@ use crate::{arrival, means, tables};
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     output.statistics.audit.check(network);
+    output.statistics.awaited.check();
     means::publish(&tables::tables(network), output.statistics.last_delivery, network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);

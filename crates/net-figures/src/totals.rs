@@ -9,6 +9,7 @@ use warpsim_net_topology::packet::Leg;
 use warpsim_net_workload::traffic;
 
 use crate::arrival::{self, Arrival};
+use crate::awaited::AwaitedTally;
 use crate::backlog::BacklogTally;
 use crate::bottleneck::BottleneckTally;
 use crate::credits::AuditTally;
@@ -57,6 +58,7 @@ statistics! {
         /// The bytes that senders have not been credited at the end.
         pub credits_owed: Sum,
         pub audit: AuditTally,
+        pub awaited: AwaitedTally,
         pub waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub waiting_endpoints: Sum,

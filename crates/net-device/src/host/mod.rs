@@ -8,6 +8,7 @@ pub mod view;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use warpsim_model::{Context, Impossible, Keyed, Portable, Time, impossible};
 use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_base::state::AnyState;
@@ -111,15 +112,15 @@ impl HostState {
         network: &Network,
         cx: &mut Context<M>,
     ) -> Result<(), Impossible> {
-        match (*event, &mut self.chassis, network.servers.scale_up) {
+        match (event, &mut self.chassis, network.servers.scale_up) {
             (Event::Handover, Some(chassis), _) => {
                 chassis.on_handover(cx, |message, cx| nic.submit(message, network, cx))
             }
-            (Event::Reduced(manifest), Some(chassis), _) => {
+            (&Event::Reduced(manifest), Some(chassis), _) => {
                 chassis.messages_sent += 1;
                 self.on_message_past_nic((nic.id(), manifest), nic, network, cx)
             }
-            (Event::ScaleUpWhole(message), ..) => self.on_transfer(message, nic, network, cx),
+            (&Event::ScaleUpWhole(message), ..) => self.on_transfer(message, nic, network, cx),
             (Event::ScaleUpAlarm(Side::Sending), Some(chassis), Some(switch)) => {
                 chassis.sender.serve(nic.id(), switch, network, cx);
                 Ok(())
@@ -129,8 +130,9 @@ impl HostState {
                 Some(chassis),
                 Some(switch),
             ) => {
-                let arrived = chassis.receiver.handle(event, switch.bandwidth, network, cx);
-                arrived.into_iter().try_for_each(|message| self.on_transfer(message, nic, network, cx))
+                let arrived = &mut SmallVec::new();
+                chassis.receiver.handle(event, (switch.bandwidth, arrived), network, cx);
+                arrived.iter().try_for_each(|&message| self.on_transfer(message, nic, network, cx))
             }
             _ => Err(event.unexpected_at("an endpoint")),
         }
@@ -178,6 +180,15 @@ impl HostState {
     pub fn prefetch(&self) {
         warpsim_model::prefetch(&self.roles);
         self.chassis.as_deref().inspect(|&chassis| warpsim_model::prefetch_one(chassis));
+    }
+
+    /// Prefetches what its scale-up port holds, once its chassis has been [prefetched](Self::prefetch).
+    #[inline]
+    pub fn prefetch_scale_up(&self) {
+        if let Some(chassis) = &self.chassis {
+            chassis.sender.prefetch();
+            chassis.receiver.prefetch();
+        }
     }
 
     /// Prefetches the first of those parts.

@@ -4,17 +4,17 @@
 //! Each class counts the time that a flow has had which was always there. A message ends when that count has grown by its
 //! own time on the wire, whoever comes and goes meanwhile, so no end is ever worked out again.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Context, Portable, Time};
+use warpsim_model::{Bandwidth, Context, Portable, Time, prefetch_one};
 use warpsim_net_base::containers::capacity::ReleaseSpare;
-use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::wire::event::Event;
 use warpsim_net_design::wire::transfer::{Flow, Side, Transfer};
 
 use crate::any_network::AnyNetwork;
+
+const FETCHED: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct FairShare {
@@ -48,8 +48,10 @@ struct Queue {
 }
 
 impl Queue {
-    fn rank(&self) -> (u8, Reverse<(u64, EndpointId)>) {
-        (self.flow.class, Reverse((self.end, self.flow.peer)))
+    /// By class, and then by end and by peer, each in reverse.
+    #[inline(always)]
+    fn rank(&self) -> u128 {
+        u128::from(self.flow.class) << 96 | u128::from(!self.end) << 32 | u128::from(!self.flow.peer.0)
     }
 }
 
@@ -62,6 +64,7 @@ pub struct Ended {
 
 impl FairShare {
     /// Adds a message, and says whether it begins at once. All that have ended by now must have been [taken](Self::pop).
+    #[inline(always)]
     pub fn push(&mut self, flow: Flow, message: Transfer, rate: Bandwidth) -> bool {
         let Some(queue) = self.queues.iter_mut().find(|queue| queue.flow == flow) else {
             self.begin(Queue { flow, first: message, end: 0, later: VecDeque::new() }, rate);
@@ -72,12 +75,18 @@ impl FairShare {
     }
 
     /// Takes a message that has ended by now, if there is one.
+    #[inline(always)]
     pub fn pop(&mut self, now: Time, rate: Bandwidth) -> Option<Ended> {
         let (elapsed, count) = (now - std::mem::replace(&mut self.shared_until, now), &mut self.count);
         let time = elapsed.0 + count.remainder;
         count.had_by_each += time.checked_div(count.flows)?;
         count.remainder = time % count.flows;
-        let mut queue = self.queues.pop_if(|queue| queue.end <= count.had_by_each)?;
+        (self.queues.last()?.end <= count.had_by_each).then(|| self.end_message(rate))
+    }
+
+    #[inline]
+    fn end_message(&mut self, rate: Bandwidth) -> Ended {
+        let (mut queue, count) = (self.queues.pop().expect("a message has ended"), &mut self.count);
         count.flows -= 1;
         if count.flows == 0 {
             (_, *count) = self.preempted.pop().unwrap_or_default();
@@ -87,7 +96,7 @@ impl FairShare {
             queue.later.release_spare();
             self.begin(Queue { first, ..queue }, rate);
         }
-        Some(ended)
+        ended
     }
 
     fn begin(&mut self, mut queue: Queue, rate: Bandwidth) {
@@ -101,6 +110,7 @@ impl FairShare {
     }
 
     /// That of a class which is about to get a flow.
+    #[inline(always)]
     fn count_of(&mut self, class: u8) -> &mut Count {
         let highest = self.queues.last().map_or(class, |queue| queue.flow.class);
         if class < highest {
@@ -113,7 +123,14 @@ impl FairShare {
         &mut self.count
     }
 
+    /// Prefetches the flows that end next.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.queues.iter().rev().take(FETCHED).for_each(prefetch_one);
+    }
+
     /// When the next message ends, unless another comes first.
+    #[inline(always)]
     fn next_end(&self) -> Option<Time> {
         let Count { had_by_each, remainder, flows } = self.count;
         let left = (self.queues.last()?.end - had_by_each).saturating_mul(flows);
@@ -122,6 +139,7 @@ impl FairShare {
 
     /// Has the port woken when the next message ends, or at an `other` time if that is sooner. An alarm that rings too early
     /// is left alone, so each message costs no more than two.
+    #[inline(always)]
     pub fn set_alarm(&mut self, other: Option<Time>, side: Side, cx: &mut Context<impl AnyNetwork>) {
         self.alarm.take_if(|alarm| *alarm <= cx.now());
         let next = self.next_end().into_iter().chain(other).min();

@@ -27,42 +27,48 @@ struct Unmatched {
 }
 
 impl Receiver {
-    /// Takes a head, a tail or its alarm, and returns the messages that have now arrived.
+    /// Takes a head, a tail or its alarm, and notes the messages that have now `arrived`.
+    #[inline(always)]
     pub fn handle<M: AnyNetwork>(
         &mut self,
         event: &Event<M::Packet>,
-        rate: Bandwidth,
+        (rate, arrived): (Bandwidth, &mut SmallVec<[Transfer; 2]>),
         network: &Network,
         cx: &mut Context<M>,
-    ) -> SmallVec<[Transfer; 2]> {
-        let mut arrived = SmallVec::new();
+    ) {
         while let Some(Ended { flow, message, .. }) = self.port.pop(cx.now(), rate) {
-            arrived.extend(self.pair(flow, |unmatched| unmatched.message = Some(message)));
+            self.pair(flow, arrived, |unmatched| unmatched.message = Some(message));
         }
         match *event {
             Event::ScaleUpHead(message @ Transfer { source, entry, .. }) => {
                 self.port.push(Flow { class: network.classes[entry.index()], peer: source }, message, rate);
             }
-            Event::ScaleUpTail(flow) => arrived.extend(self.pair(flow, |unmatched| unmatched.tails += 1)),
+            Event::ScaleUpTail(flow) => self.pair(flow, arrived, |unmatched| unmatched.tails += 1),
             _ => {}
         }
         self.port.set_alarm(None, Side::Receiving, cx);
-        arrived
     }
 
-    /// Adds a message or a tail, and returns the message that then has both.
-    fn pair(&mut self, flow: Flow, add: impl FnOnce(&mut Unmatched)) -> Option<Transfer> {
+    #[inline]
+    pub fn prefetch(&self) {
+        self.port.prefetch();
+        warpsim_model::prefetch(&self.unmatched);
+    }
+
+    /// Adds a message or a tail, and notes the message that then has both.
+    #[inline(always)]
+    fn pair(&mut self, flow: Flow, arrived: &mut SmallVec<[Transfer; 2]>, add: impl FnOnce(&mut Unmatched)) {
         let place = self.unmatched.iter().position(|&(other, _)| other == flow).unwrap_or_else(|| {
             self.unmatched.push((flow, Unmatched::default()));
             self.unmatched.len() - 1
         });
         let (_, unmatched) = &mut self.unmatched[place];
         add(unmatched);
-        let message = unmatched.message.take_if(|_| unmatched.tails > 0)?;
+        let Some(message) = unmatched.message.take_if(|_| unmatched.tails > 0) else { return };
         unmatched.tails -= 1;
         if unmatched.tails == 0 {
             self.unmatched.swap_remove(place);
         }
-        Some(message)
+        arrived.push(message);
     }
 }

@@ -47,6 +47,12 @@ impl Sender {
         self.serve(message.source, switch, network, cx);
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        self.port.prefetch();
+        self.waiting.front().inspect(|&first| warpsim_model::prefetch_one(first));
+    }
+
     /// Ends and begins the messages whose time has come.
     pub fn serve(
         &mut self,

@@ -50,7 +50,6 @@ impl Endpoint {
         network: &Network,
         cx: &mut Context<Ethernet>,
     ) -> Result<(), Impossible> {
-        self.prefetch_for_timers(through);
         while !cx.is_interrupted() {
             self.advance_steadily(frames, through, counter, network, cx);
             let due = self.sender.wake_at.min(self.sender.timers.alarm());
@@ -58,7 +57,6 @@ impl Endpoint {
                 cx.set_time(due);
                 self.work(counter, network, cx)?;
             } else if let Some((time, port, header)) = frames.peek() {
-                self.fetch_ahead(frames);
                 frames.next();
                 cx.set_time(time);
                 self.on_frame(&Frame::read(port, header), counter, network, cx)?;

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Model, Portable, Time, ensure};
-use warpsim_net_base::ids::EndpointId;
+use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_design::Network;
-use warpsim_net_design::wire::event::{Announcement, Event, Manifest};
+use warpsim_net_design::wire::event::{Event, Manifest};
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
 use warpsim_net_design::wire::signal::Signal;
 use warpsim_net_device::host::HostState;
@@ -101,23 +101,30 @@ impl<L: LinkLayer> Endpoint<L> {
     }
 
     /// Takes any event but a packet, a wake-up or a signal.
-    #[inline(never)]
+    #[inline(always)]
     pub fn on_other_event(
         &mut self,
         event: &<L::Model as Model>::Event,
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
-        let sender = &mut self.sender;
         match *event {
-            Event::Manifest(Announcement { source, manifest }) => {
-                self.receiver.expect(source, manifest, network);
-            }
-            Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
+            Event::Manifest(ref announcement) => self.receiver.expect(announcement, network),
+            Event::Traffic { entry, tag } => return self.on_timer_of_traffic((entry, tag), network, cx),
             Event::Fault(_) => {}
-            _ => self.host.handle_in_chassis(event, sender, network, cx)?,
+            _ => return self.host.handle_in_chassis(event, &mut self.sender, network, cx),
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn on_timer_of_traffic(
+        &mut self,
+        timer: (EntryId, u32),
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<(), Impossible> {
+        self.host.on_timer(timer, &mut self.sender, network, cx)
     }
 
     #[inline(never)]
@@ -174,7 +181,6 @@ impl<L: LinkLayer> Endpoint<L> {
             }
             None => {}
         }
-        self.prefetch_for_later_timer();
         Ok(())
     }
 
@@ -227,6 +233,7 @@ impl<L: LinkLayer> Endpoint<L> {
             if kind == Kind::Data && is_whole && design.needs.grants.is_none() {
                 return self.receive_whole_message(frame, manifest, counter, network, cx);
             }
+            self.receiver.connections.expect_sprouts();
             self.receiver.plant((serial, frame.source()), manifest, network);
         }
         let found = self.receiver.connections.find(frame.source(), frame.sequence);
@@ -283,7 +290,7 @@ impl<L: LinkLayer> Endpoint<L> {
         if let Some(kind) = answer {
             send_answer((frame, 0), kind, connection, &mut self.sender, network, cx);
         }
-        self.receiver.connections.settle(&mut self.sender.timers, cx.now());
+        self.receiver.connections.forget(frame.source(), &mut self.sender.timers, cx.now());
         self.host.on_message((frame.source(), manifest), &mut self.sender, network, cx)
     }
 

@@ -29,6 +29,9 @@ pub fn finish_connections(
         }
     }
     if has_ended {
+        let (me, audit) = (endpoint.sender.id, &mut output.statistics.awaited);
+        endpoint.receiver.missing_parts().for_each(|(source, _)| audit.add_missing([source, me]));
+        endpoint.sender.held_parts().for_each(|destination| audit.add_held([me, destination]));
         count_waiting(endpoint.sender.id, &endpoint.host, network, output);
         endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
     }

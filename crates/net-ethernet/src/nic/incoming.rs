@@ -37,14 +37,14 @@ pub struct Incoming {
     pub received: PacketSet,
     /// It is blank while all that has come is acknowledged.
     held: HeldAck,
-    /// Its source, and the sequence numbers of its first packet here and at its sender.
     source: EndpointId,
-    first: u32,
-    since: u32,
     lane: Option<Lane>,
     has_waypoints: bool,
     /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
     terms: Option<(ProfileId, Time)>,
+    /// The sequence numbers of its first packet here and at its sender.
+    first: u32,
+    since: u32,
     /// From the first that has not come on.
     pub parts: PartQueue<Expected>,
 }
@@ -126,6 +126,9 @@ impl Listed for Incoming {
 }
 
 impl Incoming {
+    /// All that it needs until a part is whole.
+    pub const BYTES_FOR_PACKETS: usize = std::mem::offset_of!(Self, first);
+
     /// For the first `part` that it is to carry.
     #[inline(always)]
     pub fn new(source: EndpointId, lane: Option<Lane>, part: Queued<Expected>) -> Self {

@@ -1,10 +1,10 @@
 //! The parts that a connection has at either end, as one run of packets. Its first needs no allocation.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch_one};
+use warpsim_model::Portable;
 
-/// So many parts after the first need only one allocation.
-const FEW: usize = 4;
+/// So many parts after the first need only one allocation. Behind rails, each GPU of a server has one for the same peer.
+const FEW: usize = 8;
 /// A ring may always keep room for so many.
 const SMALL: usize = 16;
 
@@ -122,12 +122,6 @@ impl<T: Copy> PartQueue<T> {
             }
             _ => &mut self.oldest,
         }
-    }
-
-    /// Prefetches those after the first.
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        self.later.as_deref().inspect(|&later| prefetch_one(later));
     }
 }
 

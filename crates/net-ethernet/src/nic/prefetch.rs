@@ -1,20 +1,19 @@
 //! Bringing into the cache what a NIC is about to use. Each step reads only what the one before has fetched.
 
-use warpsim_model::{Packets, Time, prefetch_one};
+use warpsim_model::{Packets, prefetch_one};
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::event::Announcement;
-use warpsim_net_design::wire::frame::Frame;
+use warpsim_net_design::wire::frame::{Flag, Frame};
 use warpsim_net_design::wire::signal::Signal;
 
+use super::connection::Connection;
 use super::endpoint::Endpoint;
-use super::link_layer::LinkLayer;
+use super::incoming::Incoming;
 use super::timers::Timer;
 use crate::model::Event;
 
-/// A timer's connection is fetched so many timers ahead.
-const TIMERS_AHEAD: usize = 2;
-/// The same for a frame's. The processor drops prefetches that come in a burst.
-const FRAMES_AHEAD: usize = 2;
+/// A NIC that has few connections, and no more frames in its turn, is likely to open or close one.
+const FEW_FRAMES: usize = 2;
 
 impl Endpoint {
     /// Prefetches its ports and its latest connections, and says whether it has no others.
@@ -37,82 +36,55 @@ impl Endpoint {
     /// Prefetches what leads to the connections of some `frames`.
     #[inline(always)]
     pub fn fetch_early(&self, frames: &Packets) {
-        if !self.prefetch_connections() || frames.len() <= mode(0) {
+        if !self.prefetch_connections() || frames.len() <= FEW_FRAMES {
             self.sender.ready.prefetch();
             self.sender.timers.prefetch();
             self.host.prefetch();
-            self.sender.connections.prefetch_free_slots();
-            self.receiver.connections.prefetch_free_slots();
+            self.sender.connections.prefetch_vacancies();
+            self.receiver.connections.prefetch_vacancies();
             read(frames).for_each(|frame| self.prefetch_entry(&frame));
         }
     }
 
-    /// Prefetches the first of those connections, or else the records of its only one.
+    /// Prefetches those connections, and those of the timers that are about to go off; or else the records of its only one.
     #[inline(always)]
     pub fn fetch_late(&self, frames: &Packets, network: &Network) {
-        let sender = &self.sender;
+        let (sender, receiver) = (&self.sender, &self.receiver.connections);
         if self.has_few_connections() {
             let answered = read(frames).filter(Frame::is_answer).map(|answer| answer.sequence);
             sender.connections.latest().inspect(|connection| connection.prefetch_records(answered));
-            if frames.len() <= mode(0) {
+            if frames.len() <= FEW_FRAMES {
                 self.host.prefetch_first_role();
-                sender.timers.prefetch_timeout(0);
+                sender.timers.prefetch_first_note();
             }
             return;
         }
-        let start = frames.peek_time().unwrap_or(sender.wake_at.min(sender.timers.alarm()));
-        if mode(1) > 0 {
-            for timer in sender.timers.upcoming(start.saturating_add(network.least_delay_except_downlinks)) {
-                match timer {
-                    _ if mode(1) == 2 => self.prefetch_for(timer),
-                    Timer::AckDue(handle) => self.receiver.connections.prefetch_page_of(handle),
-                    Timer::Timeout(handle) => sender.connections.prefetch_page_of(handle),
-                    _ => {}
-                }
-            }
-        }
-        sender.prefetch_pages(mode(2));
+        const OUTGOING: usize = size_of::<Connection>();
         self.host.prefetch_first_role();
         for frame in read(frames) {
-            match frame.is_answer() {
-                _ if mode(3) == 1 => self.prefetch_connection(&frame),
-                _ if mode(3) == 2 => {}
-                true => sender.connections.prefetch_page(frame.source()),
-                false => self.receiver.connections.prefetch_page(frame.source()),
+            let (peer, sequence) = (frame.source(), frame.sequence);
+            match (frame.is_answer(), frame.has(Flag::AsksForAck)) {
+                (true, _) => sender.connections.prefetch_peer::<OUTGOING>(peer, sequence),
+                (false, true) => receiver.prefetch_peer::<{ size_of::<Incoming>() }>(peer, sequence),
+                (false, false) => receiver.prefetch_peer::<{ Incoming::BYTES_FOR_PACKETS }>(peer, sequence),
             }
         }
-        read(frames).take(mode(4)).for_each(|frame| self.prefetch_connection(&frame));
+        let start = frames.peek_time().unwrap_or(sender.wake_at.min(sender.timers.alarm()));
+        for timer in sender.timers.upcoming(start.saturating_add(network.least_delay_except_downlinks)) {
+            match timer {
+                Timer::AckDue(handle) => receiver.prefetch::<{ Incoming::BYTES_FOR_PACKETS }>(handle),
+                Timer::Timeout(handle) => sender.connections.prefetch::<OUTGOING>(handle),
+                Timer::Pace(_) | Timer::NextGrant(_) | Timer::Shrink => {}
+            }
+        }
         sender.prefetch_next();
-    }
-
-    /// Prefetches the connection of a frame that is a few behind the first.
-    #[inline(always)]
-    pub(super) fn fetch_ahead(&self, frames: &Packets) {
-        if let Some((_, port, header)) =
-            frames.get(mode(4)).filter(|_| mode(3) != 1 && !self.has_few_connections())
-        {
-            self.prefetch_connection(&Frame::read(port, header));
-        }
-    }
-
-    #[inline(always)]
-    fn prefetch_connection(&self, frame: &Frame) {
-        match frame.is_answer() {
-            true => self.sender.connections.prefetch_peer(frame.source(), frame.sequence),
-            false => self.receiver.connections.prefetch_peer(frame.source(), frame.sequence),
-        }
     }
 
     #[inline(always)]
     fn prefetch_entry(&self, frame: &Frame) {
         match frame.is_answer() {
             true => self.sender.connections.prefetch_entry(frame.source()),
-            false => {
-                self.receiver.connections.prefetch_entry(frame.source());
-                if self.receiver.connections.has_seeds() {
-                    self.receiver.connections.prefetch_seed(frame.source());
-                }
-            }
+            false => self.receiver.connections.prefetch_entry(frame.source()),
         }
     }
 
@@ -123,62 +95,48 @@ impl Endpoint {
         match event {
             Event::Arrival(frame) => self.prefetch_entry(frame),
             Event::Wake(_) => self.sender.prefetch_next(),
-            _ => self.fetch_early_for(event),
+            _ => self.fetch_early_for(std::iter::once(event)),
         }
     }
 
-    /// The same two steps for an `event` that is no frame.
+    /// The same two steps for `events` that are no frames.
     #[inline(always)]
-    pub fn fetch_early_for(&self, event: &Event) {
-        match *event {
-            Event::Manifest(Announcement { source, .. }) => {
-                self.receiver.connections.prefetch_entry(source);
-                self.receiver.connections.prefetch_seed(source);
+    pub fn fetch_early_for<'e>(&self, events: impl Iterator<Item = &'e Event>) {
+        let mut may_send = false;
+        for event in events {
+            match *event {
+                Event::Manifest(Announcement { source, .. }) => {
+                    self.receiver.connections.prefetch_entry(source);
+                    self.receiver.connections.prefetch_vacancies();
+                }
+                Event::Signal(Signal::Sequel { .. }) => {}
+                _ => may_send = true,
             }
-            Event::Signal(Signal::Sequel { .. }) => {}
-            _ => {
-                self.host.prefetch();
-                self.sender.timers.prefetch();
-                self.sender.connections.prefetch_free_slots();
+        }
+        if may_send {
+            self.host.prefetch();
+            self.sender.timers.prefetch();
+            self.sender.connections.prefetch_vacancies();
+        }
+    }
+
+    #[inline(always)]
+    pub fn fetch_late_for<'e>(&self, events: impl Iterator<Item = &'e Event>) {
+        let mut is_in_server = false;
+        for event in events {
+            match *event {
+                Event::Manifest(Announcement { source, manifest }) => self
+                    .receiver
+                    .connections
+                    .prefetch_peer::<{ size_of::<Incoming>() }>(source, manifest.first),
+                Event::Traffic { entry, .. } => self.host.prefetch_role(entry),
+                Event::ScaleUpHead(_) | Event::ScaleUpTail(_) | Event::ScaleUpAlarm(_) => is_in_server = true,
+                _ => {}
             }
         }
-    }
-
-    #[inline(always)]
-    pub fn fetch_late_for(&self, event: &Event) {
-        match *event {
-            Event::Manifest(Announcement { source, .. }) => self.receiver.connections.prefetch_page(source),
-            Event::Traffic { entry, .. } => self.host.prefetch_role(entry),
-            _ => {}
-        }
-    }
-}
-
-impl<L: LinkLayer> Endpoint<L> {
-    /// Prefetches a timer's connection.
-    #[inline(always)]
-    fn prefetch_for(&self, timer: Timer) {
-        match timer {
-            Timer::AckDue(handle) => self.receiver.connections.prefetch(handle),
-            Timer::Pace(handle) | Timer::Timeout(handle) => self.sender.connections.prefetch(handle),
-            Timer::NextGrant(_) | Timer::Shrink => {}
-        }
-    }
-
-    #[inline(always)]
-    pub(super) fn prefetch_for_later_timer(&self) {
-        self.sender.timers.after(TIMERS_AHEAD).inspect(|&timer| self.prefetch_for(timer));
-    }
-
-    /// Prefetches those of the first few timers, if any is due up to the time `through`.
-    #[inline(always)]
-    pub(super) fn prefetch_for_timers(&self, through: Time) {
-        if self.sender.timers.alarm() <= through {
-            self.sender
-                .timers
-                .upcoming(through)
-                .take(TIMERS_AHEAD + 1)
-                .for_each(|timer| self.prefetch_for(timer));
+        if is_in_server {
+            self.host.prefetch_scale_up();
+            self.host.prefetch_first_role();
         }
     }
 }
@@ -186,12 +144,4 @@ impl<L: LinkLayer> Endpoint<L> {
 #[inline(always)]
 fn read(frames: &Packets) -> impl Iterator<Item = Frame> {
     frames.iter().map(|(_, port, header)| Frame::read(port, header))
-}
-
-static MODE: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-    std::env::var("M").unwrap_or("2,1,8,0,2".into()).split(',').map(|it| it.parse().unwrap()).collect()
-});
-#[inline(always)]
-fn mode(nth: usize) -> usize {
-    MODE[nth]
 }

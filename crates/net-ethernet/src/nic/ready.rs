@@ -52,9 +52,10 @@ impl Ready {
         self.first.front.filter(|_| self.others.is_empty())
     }
 
-    /// Prefetches the ends of its first queue.
+    /// Prefetches its other queues, and the ends of its first.
     #[inline(always)]
     pub fn prefetch(&self) {
+        self.others.first().inspect(|&second| warpsim_model::prefetch_one(second));
         let rest = &self.first.rest;
         if let (Some(front), Some(back)) = (rest.front(), rest.back()) {
             [front, back].into_iter().for_each(|end| {

@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Impossible, Portable, Time, ensure};
 use warpsim_net_base::ids::{EndpointId, EntryId};
 use warpsim_net_design::Network;
 use warpsim_net_design::part::{Part, parts};
-use warpsim_net_design::wire::event::Manifest;
+use warpsim_net_design::wire::event::{Announcement, Manifest};
 use warpsim_net_figures::observation::Message;
 
 use super::handle::Handle;
@@ -46,7 +46,7 @@ pub struct Seed {
     origin: i16,
 }
 
-const _: () = assert!(size_of::<Option<(u32, (u32, Seed))>>() == 32);
+const _: () = assert!(size_of::<Seed>() == 24);
 
 impl Seed {
     #[inline(always)]
@@ -84,8 +84,8 @@ pub struct Ended {
 }
 
 impl Receiver {
-    #[inline(always)]
-    pub fn expect(&mut self, source: EndpointId, manifest: Manifest, network: &Network) {
+    #[inline(never)]
+    pub fn expect(&mut self, &Announcement { source, manifest }: &Announcement, network: &Network) {
         let is_short = manifest.size.0 <= network.transport.mtu.into();
         let may_wait = is_short
             || self.connections.len() >= BESIDE_SEED
@@ -213,15 +213,20 @@ impl Receiver {
         Some(Ended { manifest, delivered, is_acknowledged })
     }
 
-    /// Those that have not come, or are yet to be recorded. They are by their source, and then in its order.
-    pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
+    /// The source of each part that has not come, and its manifest unless that is tracked.
+    pub fn missing_parts(&self) -> impl Iterator<Item = (EndpointId, Option<Manifest>)> {
         let parts =
             self.connections.iter().flat_map(|it| it.parts.iter().map(|part| (it.peer(), part.notes)));
-        let missing = parts.filter(|(_, part)| !part.is_tracked && !part.has_come);
-        let missing = missing.map(|(from, part)| (from, part.manifest, Time::MAX));
+        let missing = parts.filter(|(_, part)| !part.has_come);
+        let missing = missing.map(|(from, part)| (from, (!part.is_tracked).then_some(part.manifest)));
+        missing.chain(self.connections.seeds().map(|(from, seed)| (from, Some(seed.manifest()))))
+    }
+
+    /// The messages that have not come, or are yet to be recorded. They are by their source, and then in its order.
+    pub fn open_messages(&self, me: EndpointId) -> impl Iterator<Item = Message> {
+        let missing = self.missing_parts().filter_map(|(from, manifest)| Some((from, manifest?, Time::MAX)));
         let tracked = self.tracked.iter().map(|(&(from, _), all)| (from, all.manifest, all.delivered));
-        let waiting = self.connections.seeds().map(|(from, seed)| (from, seed.manifest(), Time::MAX));
-        let mut all = Vec::from_iter(missing.chain(tracked).chain(waiting));
+        let mut all = Vec::from_iter(missing.chain(tracked));
         all.sort_unstable_by_key(|&(from, manifest, _)| (from, manifest.first));
         all.into_iter().map(move |(from, manifest, delivered)| Message::new(from, me, manifest, delivered))
     }

@@ -220,6 +220,7 @@ impl<L: LinkLayer> Sender<L> {
     fn send_any_as(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         while let Some((mut handle, queue)) = self.next_turn(plane, shape) {
             if let Some(peer) = handle.peer_of_seed() {
+                self.connections.expect_sprouts();
                 // A later message may have made it sprout.
                 let sprouted = self.sprout(peer, network).or_else(|| self.connections.oldest(peer));
                 handle = sprouted.expect("a connection can't end before it has sent anything");
@@ -299,24 +300,10 @@ impl<L: LinkLayer> Sender<L> {
     /// Prefetches the connection that sends a few turns from now.
     #[inline(always)]
     fn prefetch_ahead(&self, queue: usize) {
-        self.ready.behind_front(queue, TURNS_AHEAD).inspect(|&handle| self.prefetch_for_sending(handle));
-    }
-
-    #[inline(always)]
-    fn prefetch_for_sending(&self, handle: Handle) {
-        self.connections.prefetch_part::<{ Connection::BYTES_FOR_SENDING }>(handle);
-    }
-
-    /// Finds the pages of those that send in so many turns.
-    #[inline(always)]
-    pub fn prefetch_pages(&self, turns: usize) {
-        for turns in TURNS_AHEAD + 1..=turns {
-            match self.ready.behind_front(0, turns) {
-                Some(handle) => match handle.peer_of_seed() {
-                    Some(_) => self.prefetch_for_sending(handle),
-                    None => self.connections.prefetch_page_of(handle),
-                },
-                None => break,
+        if let Some(handle) = self.ready.behind_front(queue, TURNS_AHEAD) {
+            self.connections.prefetch::<{ Connection::BYTES_FOR_SENDING }>(handle);
+            if let Some(later) = self.ready.behind_front(queue, 2 * TURNS_AHEAD) {
+                self.connections.prefetch_entry_of(later);
             }
         }
     }
@@ -326,9 +313,9 @@ impl<L: LinkLayer> Sender<L> {
     pub fn prefetch_next(&self) {
         for queue in 0..self.ready.queues() {
             let Some(front) = self.ready.front(queue) else { continue };
-            self.prefetch_for_sending(front);
-            for turns in 1..=TURNS_AHEAD {
-                self.ready.behind_front(queue, turns).inspect(|&handle| self.prefetch_for_sending(handle));
+            let later = (1..=TURNS_AHEAD).map_while(|turns| self.ready.behind_front(queue, turns));
+            for handle in std::iter::once(front).chain(later) {
+                self.connections.prefetch::<{ Connection::BYTES_FOR_SENDING }>(handle);
             }
         }
     }

@@ -13,6 +13,8 @@ use super::send_queue::SendQueue;
 
 /// So many records need no allocation.
 const FIRST_RECORDS: usize = 4;
+/// And so many need only one.
+const SECOND_RECORDS: usize = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -145,7 +147,7 @@ impl Scoreboard {
 
     #[cold]
     fn grow(&mut self, progress: &Progress) {
-        let length = 2 * self.capacity() as usize;
+        let length = (2 * self.capacity() as usize).max(SECOND_RECORDS);
         let mut records = vec![Record(0); length];
         for packet in progress.unacknowledged..progress.unsent {
             records[packet as usize & (length - 1)] = *self.record(packet);

@@ -76,11 +76,6 @@ impl SendQueue {
         (first..first + packets, has_more)
     }
 
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        self.parts.prefetch();
-    }
-
     pub fn firsts(&self) -> impl Iterator<Item = u32> {
         self.parts.iter().map(|part| part.span.first)
     }

@@ -115,6 +115,12 @@ impl<L: LinkLayer> Sender<L> {
         busy.map(|it| it.read(nic)).chain(waiting).collect()
     }
 
+    /// The destination of each part that it has neither seen acknowledged nor given up.
+    pub fn held_parts(&self) -> impl Iterator<Item = EndpointId> {
+        let busy = self.connections.iter().flat_map(|it| it.firsts().map(|_| it.destination));
+        busy.chain(self.connections.seeds().map(|(destination, _)| destination))
+    }
+
     /// Takes an acknowledgement or a grant. Returns its connection if there is anything to [act on](Self::act_on_answer).
     #[inline(always)]
     pub fn on_answer(
@@ -138,7 +144,6 @@ impl<L: LinkLayer> Sender<L> {
             ensure!(answer.sequence < self.next_sequence, "a packet is answered that has not been sent");
             return Ok(None);
         };
-        connection.queue.prefetch();
         connection.on_answer((answer, kind), packet, nic, network)?;
         // One that has watched a packet has no timer.
         set_timer((handle, connection), &mut self.timers, nic.now);

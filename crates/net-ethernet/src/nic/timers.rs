@@ -186,12 +186,6 @@ impl Timers {
         self.sorted.iter().rev().take_while(move |it| it.due() <= through).map(|it| it.timer())
     }
 
-    /// The one that will probably go off after so many others.
-    #[inline(always)]
-    pub fn after(&self, others: usize) -> Option<Timer> {
-        self.sorted.get(self.sorted.len().wrapping_sub(others + 1)).map(|it| it.timer())
-    }
-
     /// Prefetches its lists, and the next few to go off.
     #[inline(always)]
     pub fn prefetch(&self) {
@@ -201,10 +195,10 @@ impl Timers {
         }
     }
 
-    /// Prefetches the note of a timeout in this `slot`, once it has been [prefetched](Self::prefetch) itself.
+    /// Prefetches the note of the first slot's timeout, once it has been [prefetched](Self::prefetch) itself.
     #[inline(always)]
-    pub fn prefetch_timeout(&self, slot: usize) {
-        self.lists.as_ref().and_then(|lists| lists.notes[1].get(slot)).inspect(|&note| prefetch_at(note));
+    pub fn prefetch_first_note(&self) {
+        self.lists.as_ref().and_then(|lists| lists.notes[1].first()).inspect(|&note| prefetch_at(note));
     }
 }
 

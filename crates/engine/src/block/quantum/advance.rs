@@ -21,7 +21,9 @@ const AHEAD: [usize; 3] = [4, 2, 1];
 /// So few LPs stay in the cache, unless the worker has very many others.
 const FEW_LPS: usize = 24;
 /// Of an LP's other events, at most so many are fetched for.
-const FETCHED: usize = 16;
+const FETCHED: usize = 64;
+/// The envelope of one is fetched again so many events ahead.
+const ENVELOPES_AHEAD: usize = 8;
 
 impl<M: Model> Run<'_, M> {
     /// Runs all events of a stage, in a bucket of this `length`. If it `splits` calls, it does so at random.
@@ -149,25 +151,31 @@ impl<M: Model> Run<'_, M> {
             let filed = turns.others[others.clone()].first().map_or(self.limit, |&(key, _)| key);
             let next = self.first_late().min(filed);
             let last = next.time().min(self.limit.time() - Time(1));
-            let split = random.as_mut().and_then(|random| random_split(random, reached..last));
-            let (through, end) = split.map_or((last, next), |time| (time, Key::at(time + Time(1))));
-            let is_before = |stub: &&Stub| {
-                stub.time(base) < end.time() || !self.arrivals[stub.place() as usize].is_from(end, base)
-            };
-            let count = turns.stubs[packets.clone()].iter().take_while(is_before).count();
-            let mut part = packets.start..packets.start + count;
-            let is_through = self.call_once(advancer, (index, &mut part), through, turns)?;
-            // If it was interrupted, it may have got as far as the event that did that.
-            (packets.start, reached) = (part.start, through.min(self.first_late().time()));
-            if !is_through || split.is_some() {
-                continue;
+            // Events often follow each other with nothing in between.
+            if splits
+                || turns.stubs[packets.clone()].first().is_some_and(|first| first.time(base) <= last)
+                || advancer.due(&self.lps[index as usize].process.state) <= last
+            {
+                let split = random.as_mut().and_then(|random| random_split(random, reached..last));
+                let (through, end) = split.map_or((last, next), |time| (time, Key::at(time + Time(1))));
+                let is_before = |stub: &&Stub| {
+                    stub.time(base) < end.time() || !self.arrivals[stub.place() as usize].is_from(end, base)
+                };
+                let count = turns.stubs[packets.clone()].iter().take_while(is_before).count();
+                let mut part = packets.start..packets.start + count;
+                let is_through = self.call_once(advancer, (index, &mut part), through, turns)?;
+                // If it was interrupted, it may have got as far as the event that did that.
+                (packets.start, reached) = (part.start, through.min(self.first_late().time()));
+                if !is_through || split.is_some() {
+                    continue;
+                }
             }
             let place = match next < filed {
                 true => self.late.pop().map(|Reverse((_, _, place))| place),
                 false => others.next().map(|nth| turns.others[nth].1),
             };
             let Some(place) = place else { return Ok(()) };
-            if let Some(&(_, later)) = turns.others[others.clone()].get(FETCHED / 2) {
+            if let Some(&(_, later)) = turns.others[others.clone()].get(ENVELOPES_AHEAD) {
                 prefetch_one(&self.events[later as usize - self.arrivals.len()]);
             }
             self.running = Running::At(place);

@@ -35,7 +35,7 @@ pub struct Seed {
     first_entropy: u16,
 }
 
-const _: () = assert!(size_of::<Option<(u32, (u32, Seed))>>() == 32);
+const _: () = assert!(size_of::<Seed>() == 24);
 
 impl Seed {
     #[inline(always)]

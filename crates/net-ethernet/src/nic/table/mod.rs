@@ -3,18 +3,22 @@
 //! Most peers have one connection, and a single entry of eight bytes leads to it, both from a frame and from a new message.
 //!
 //! An all-to-all opens hundreds at once, most of which wait long for their first packet. Until then such a one is a *seed* of
-//! 32 bytes, in a map by its peer. It *sprouts* in the slot that was freed last, which is still in the cache.
+//! under 32 bytes. It *sprouts* in the slot that was freed last, which is still in the cache.
 
-use std::collections::VecDeque;
+mod crowd;
+mod prefetch;
+mod seeds;
+
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time, prefetch_at, prefetch_one};
-use warpsim_net_base::containers::capacity::ReleaseSpare;
+use warpsim_model::{Portable, Time};
 use warpsim_net_base::containers::flat_map::FlatMap;
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::part::Lane;
 
+use self::crowd::Crowd;
+use self::seeds::Seeds;
 use super::handle::Handle;
 use super::timers::{Timer, Timers};
 
@@ -69,16 +73,47 @@ pub struct Table<C, S> {
     used: u32,
     /// The slot that was freed last, or the one after that which was taken last.
     cursor: u32,
-    /// By peer: one more than the slot of its only connection; or else what it has, if it has had several at once.
-    sole: FlatMap<NonZeroU32>,
+    /// By peer: its only connection; or else what it has, if it has had several at once.
+    sole: FlatMap<Entry>,
     crowds: Option<Box<FlatMap<Crowd>>>,
-    /// By peer, with their serials. Such a peer has no other connection.
-    seeds: FlatMap<(u32, S)>,
+    seeds: Seeds<S>,
     next_serial: u32,
     /// Whether it has had more than a few of either since it was last empty.
     has_grown: bool,
     /// A bit for each slot that is free.
     free: Vec<u64>,
+}
+
+enum Where {
+    Slot(u32),
+    Seed(u32),
+}
+
+/// The same in four bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Portable)]
+struct Entry(NonZeroU32);
+
+impl Entry {
+    const SEED: u32 = 1 << 31;
+
+    #[inline(always)]
+    fn new(place: Where) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(match place {
+            Where::Slot(slot) => slot,
+            Where::Seed(place) => Self::SEED | place,
+        }))
+    }
+
+    #[inline(always)]
+    fn get(self) -> Where {
+        let number = self.0.get() - 1;
+        number.checked_sub(Self::SEED).map_or(Where::Slot(number), Where::Seed)
+    }
+
+    #[inline(always)]
+    fn slot(self) -> Option<u32> {
+        if let Where::Slot(slot) = self.get() { Some(slot) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Portable)]
@@ -96,35 +131,6 @@ impl Default for Recent {
 impl std::fmt::Debug for Recent {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         f.write_str("_")
-    }
-}
-
-/// The slots of one peer's connections.
-#[derive(Debug, Serialize, Deserialize, Portable)]
-struct Crowd {
-    /// By the sequence numbers with which their parts begin, and with which they got busy.
-    by_first: VecDeque<(u32, u32)>,
-    /// Of those that further messages may join, in order.
-    by_lane: Vec<(Lane, u32)>,
-}
-
-impl Crowd {
-    fn of(connection: &impl Listed, slot: u32) -> Self {
-        let first = connection.first();
-        let firsts = std::iter::once(first).chain(connection.firsts().filter(|&other| other != first));
-        Self {
-            by_first: firsts.map(|first| (first, slot)).collect(),
-            by_lane: Vec::from_iter(connection.key().lane.map(|lane| (lane, slot))),
-        }
-    }
-
-    fn place_of(&self, sequence: u32) -> Option<usize> {
-        self.by_first.partition_point(|&(first, _)| first <= sequence).checked_sub(1)
-    }
-
-    fn unlist(&mut self, first: u32) {
-        self.place_of(first).map(|place| self.by_first.remove(place));
-        self.by_first.release_spare();
     }
 }
 
@@ -183,8 +189,8 @@ impl<C: Listed, S> Table<C, S> {
 
     #[inline]
     fn search(&mut self, peer: EndpointId, sequence: u32) -> Option<u32> {
-        if let Some(slot) = self.sole.get(peer.0) {
-            self.recent = Recent { peer, slot: slot.get() - 1 };
+        if let Some(entry) = self.sole.get(peer.0) {
+            self.recent = Recent { peer, slot: entry.slot()? };
             return Some(self.recent.slot);
         }
         self.in_crowd(peer, sequence)
@@ -192,15 +198,13 @@ impl<C: Listed, S> Table<C, S> {
 
     #[inline(never)]
     fn in_crowd(&self, peer: EndpointId, sequence: u32) -> Option<u32> {
-        let crowd = self.crowds.as_ref()?.get(peer.0)?;
-        Some(crowd.by_first[crowd.place_of(sequence)?].1)
+        self.crowds.as_ref()?.get(peer.0)?.find(sequence)
     }
 
     /// Whether a `peer` has any connection, or a seed.
     #[inline(always)]
     pub fn has(&self, peer: EndpointId) -> bool {
         self.sole.get(peer.0).is_some()
-            || self.seeds.get(peer.0).is_some()
             || self.crowds.as_ref().is_some_and(|crowds| crowds.get(peer.0).is_some())
     }
 
@@ -215,42 +219,58 @@ impl<C: Listed, S> Table<C, S> {
     #[inline(always)]
     pub fn sow(&mut self, peer: EndpointId, seed: S) -> Handle {
         let serial = self.draw_serial();
-        self.seeds.entry(peer.0, || (serial, seed));
-        self.has_grown |= self.seeds.len() > SPARE_SLOTS;
+        let place = self.seeds.add(serial, seed);
+        self.sole.entry(peer.0, || Entry::new(Where::Seed(place)));
+        self.has_grown |= place as usize >= SPARE_SLOTS;
         Handle::of_seed(serial, peer)
     }
 
-    /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection, or else [settle](Self::settle).
+    /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection, or else [forget](Self::forget) it.
     #[inline(always)]
     pub fn take_seed(&mut self, peer: EndpointId) -> Option<(u32, S)> {
-        if self.seeds.is_empty() { None } else { self.seeds.remove(peer.0) }
+        match (self.seeds.len() > 0).then(|| self.sole.get(peer.0))??.get() {
+            Where::Seed(place) => Some(self.seeds.take(place)),
+            Where::Slot(_) => None,
+        }
+    }
+
+    /// For a seed that has needed no slot.
+    #[inline(always)]
+    pub fn forget(&mut self, peer: EndpointId, timers: &mut Timers, now: Time) {
+        self.sole.remove(peer.0);
+        self.settle(timers, now);
+    }
+
+    /// Makes room for all its seeds at once if it is full, so that the list is not copied again and again as they sprout.
+    #[inline(always)]
+    pub fn expect_sprouts(&mut self) {
+        if self.slots.capacity() == self.used as usize && self.seeds.len() > self.used {
+            self.slots.reserve_exact(self.seeds.len() as usize + 1);
+        }
     }
 
     pub fn seeds(&self) -> impl Iterator<Item = (EndpointId, &S)> {
-        self.seeds.iter().map(|(peer, (_, seed))| (EndpointId(peer), seed))
+        self.sole.iter().filter_map(|(peer, entry)| match entry.get() {
+            Where::Seed(place) => Some((EndpointId(peer), self.seeds.get(place)?)),
+            Where::Slot(_) => None,
+        })
     }
 
     /// The connection that a `peer` has had for longest.
     pub fn oldest(&mut self, peer: EndpointId) -> Option<Handle> {
-        let sole = self.sole.get(peer.0).map(|slot| slot.get() - 1);
-        let slot = sole.or_else(|| Some(self.crowd(peer)?.by_first.front()?.1))?;
+        let sole = self.sole.get(peer.0).and_then(|entry| entry.slot());
+        let slot = sole.or_else(|| self.crowd(peer)?.oldest())?;
         self.at(slot).map(|(handle, _)| handle)
     }
 
     /// The busy connection, if any, that takes a part which is later than all others. Its peer must have no seed.
     #[inline(always)]
     pub fn join(&mut self, Key { peer, lane, first }: Key) -> Option<(Handle, &mut C)> {
-        let lane = lane?;
         let slot = match self.sole.get(peer.0) {
-            Some(slot) => slot.get() - 1,
-            None => {
-                let crowd = self.crowd(peer)?;
-                let (_, slot) = crowd.by_lane[crowd.by_lane.binary_search_by_key(&lane, |it| it.0).ok()?];
-                crowd.by_first.push_back((first, slot));
-                slot
-            }
+            Some(entry) => entry.slot()?,
+            None => self.crowd(peer)?.join(lane?, first)?,
         };
-        self.at(slot).filter(|(_, connection)| connection.key().lane == Some(lane))
+        self.at(slot).filter(|(_, connection)| lane.is_some() && connection.key().lane == lane)
     }
 
     /// Adds the connection for a part that could [join](Self::join) none.
@@ -275,11 +295,12 @@ impl<C: Listed, S> Table<C, S> {
         if !self.is_taken(slot + 2) {
             self.prefetch_slot(slot + 2);
         }
-        let is_alone = self.crowds.as_ref().is_none_or(|crowds| crowds.get(key.peer.0).is_none())
-            && self.sole.entry(key.peer.0, || NonZeroU32::MIN.saturating_add(slot)).get() == slot + 1;
-        match is_alone {
-            true => self.recent = Recent { peer: key.peer, slot },
-            false => self.list_in_crowd(key, slot),
+        let own = Entry::new(Where::Slot(slot));
+        let is_crowded = self.crowds.as_ref().is_some_and(|crowds| crowds.get(key.peer.0).is_some());
+        let entry = (!is_crowded).then(|| self.sole.entry(key.peer.0, || own));
+        match entry.filter(|entry| entry.slot().is_none_or(|other| other == slot)) {
+            Some(entry) => (*entry, self.recent) = (own, Recent { peer: key.peer, slot }),
+            None => self.list_in_crowd(key, slot),
         }
         slot
     }
@@ -320,18 +341,14 @@ impl<C: Listed, S> Table<C, S> {
 
     /// For a new connection whose peer has others.
     #[inline(never)]
-    fn list_in_crowd(&mut self, Key { peer, lane, first }: Key, slot: u32) {
-        if let Some(other) = self.sole.remove(peer.0).map(|slot| slot.get() - 1) {
-            let crowd =
-                Crowd::of(self.at(other).expect("a connection is listed only while it is here").1, other);
-            self.crowds.get_or_insert_default().entry(peer.0, || crowd);
+    fn list_in_crowd(&mut self, key: Key, slot: u32) {
+        if let Some(other) = self.sole.remove(key.peer.0).and_then(Entry::slot) {
+            let (_, connection) = self.at(other).expect("a connection is listed only while it is here");
+            let crowd = Crowd::of(connection, other);
+            self.crowds.get_or_insert_default().entry(key.peer.0, || crowd);
             self.recent = Recent::default();
         }
-        let crowd = self.crowd(peer).expect("it has several");
-        if let Some(lane) = lane {
-            crowd.by_lane.insert(crowd.by_lane.partition_point(|it| it.0 < lane), (lane, slot));
-        }
-        crowd.by_first.push_back((first, slot));
+        self.crowd(key.peer).expect("it has several").add(key, slot);
     }
 
     #[inline(always)]
@@ -376,9 +393,8 @@ impl<C: Listed, S> Table<C, S> {
             self.sole.remove(peer.0);
             return;
         };
-        crowd.unlist(first);
-        crowd.by_lane.retain(|&(_, slot)| slot != handle.slot);
-        if crowd.by_first.is_empty() {
+        crowd.remove(first, handle.slot);
+        if crowd.oldest().is_none() {
             self.crowds.take_if(|crowds| {
                 crowds.remove(peer.0);
                 crowds.is_empty()
@@ -395,7 +411,7 @@ impl<C: Listed, S> Table<C, S> {
 
     /// Starts afresh if it is empty.
     #[inline(always)]
-    pub fn settle(&mut self, timers: &mut Timers, now: Time) {
+    fn settle(&mut self, timers: &mut Timers, now: Time) {
         if !self.is_empty() {
             return;
         }
@@ -420,7 +436,7 @@ impl<C: Listed, S> Table<C, S> {
     /// With its seeds.
     #[inline(always)]
     pub fn len(&self) -> u32 {
-        self.used + self.seeds.len() as u32
+        self.used + self.seeds.len()
     }
 
     #[inline(always)]
@@ -432,80 +448,5 @@ impl<C: Listed, S> Table<C, S> {
     #[inline(always)]
     pub fn latest(&self) -> Option<&C> {
         self.slots.get(self.recent.slot as usize)?.connection.as_ref()
-    }
-
-    /// Prefetches that, or else the slot for its next connection.
-    #[inline(always)]
-    pub fn prefetch_latest(&self) {
-        self.prefetch_slot(if self.used == 0 { 0 } else { self.recent.slot });
-    }
-
-    /// Prefetches what leads to a peer's connections.
-    #[inline(always)]
-    pub fn prefetch_entry(&self, peer: EndpointId) {
-        self.sole.prefetch(peer.0);
-        self.crowds.as_ref().inspect(|crowds| crowds.prefetch(peer.0));
-    }
-
-    #[inline(always)]
-    pub fn prefetch_seed(&self, peer: EndpointId) {
-        self.seeds.prefetch(peer.0);
-    }
-
-    #[inline(always)]
-    pub fn has_seeds(&self) -> bool {
-        !self.seeds.is_empty()
-    }
-
-    /// Prefetches the first line of a connection.
-    #[inline(always)]
-    pub fn prefetch_page_of(&self, handle: Handle) {
-        self.slots.get(handle.slot as usize).inspect(|&slot| prefetch_at(slot));
-    }
-
-    /// Prefetches the first line of what that points to. Several of these find their pages at once, which takes longer than to
-    /// fetch the rest.
-    #[inline(always)]
-    pub fn prefetch_page(&self, peer: EndpointId) {
-        if let Some(slot) = self.sole.get(peer.0) {
-            prefetch_at(self.slots.as_ptr().wrapping_add(slot.get() as usize - 1));
-        } else if let Some(crowd) = self.crowds.as_ref().and_then(|crowds| crowds.get(peer.0)) {
-            crowd.by_first.front().inspect(|&first| prefetch_at(first));
-        }
-    }
-
-    /// Prefetches the connection that it would [find](Self::find).
-    #[inline(always)]
-    pub fn prefetch_peer(&self, peer: EndpointId, sequence: u32) {
-        let slot = self.sole.get(peer.0).map(|slot| slot.get() - 1);
-        slot.or_else(|| self.in_crowd(peer, sequence)).inspect(|&slot| self.prefetch_slot(slot));
-    }
-
-    #[inline(always)]
-    pub fn prefetch_free_slots(&self) {
-        self.free.first().inspect(|&word| prefetch_at(word));
-    }
-
-    /// Prefetches the slot that a connection is in, or was.
-    #[inline(always)]
-    pub fn prefetch(&self, handle: Handle) {
-        self.prefetch_slot(handle.slot);
-    }
-
-    /// The same for only so many of its first bytes, or for its seed.
-    #[inline(always)]
-    pub fn prefetch_part<const BYTES: usize>(&self, handle: Handle) {
-        if let Some(slot) = self.slots.get(handle.slot as usize) {
-            let offsets = (0..size_of::<Handle>() + BYTES).step_by(align_of::<Slot<C>>());
-            offsets.for_each(|offset| prefetch_at(std::ptr::from_ref(slot).wrapping_byte_add(offset)));
-        } else if let Some(peer) = handle.peer_of_seed() {
-            self.seeds.prefetch(peer.0);
-            self.sole.prefetch(peer.0);
-        }
-    }
-
-    #[inline(always)]
-    fn prefetch_slot(&self, slot: u32) {
-        self.slots.get(slot as usize).inspect(|&slot| prefetch_one(slot));
     }
 }
