@@ -41,3 +41,28 @@ impl Awaited {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::Statistics;
+
+    use super::*;
+
+    fn audit(missing: &[[u32; 2]], held: &[[u32; 2]]) {
+        let mut tally = AwaitedTally::default();
+        missing.iter().for_each(|ends| tally.add_missing(ends.map(EndpointId)));
+        held.iter().for_each(|ends| tally.add_held(ends.map(EndpointId)));
+        tally.total().check();
+    }
+
+    #[test]
+    fn a_sender_may_hold_what_has_arrived_and_what_has_not() {
+        audit(&[[1, 2]], &[[1, 2], [3, 4]]);
+    }
+
+    #[test]
+    #[should_panic(expected = "of which some has not arrived")]
+    fn a_part_that_is_missing_must_be_held_by_its_own_sender() {
+        audit(&[[1, 2]], &[[3, 4]]);
+    }
+}

@@ -249,6 +249,8 @@ pub trait AnyControl: Send + Sync {
     fn start(&self, now: Time) -> ControlState;
     fn start_with_window(&self, now: Time) -> (ControlState, Option<Window>);
     fn is_as_new(&self, state: &ControlState) -> bool;
+    /// The same for a flow that has `started` at some time, and has had only this `ack`.
+    fn is_as_new_after(&self, started: Time, ack: Ack, flow: &Flow) -> bool;
     fn window(&self, state: &ControlState) -> Option<Window>;
     fn may_send(&self, state: &ControlState, bytes: u32, flow: &Flow) -> Option<Time>;
     /// Returns whether the flow [is then at its largest window](Control::is_at_largest_window), too.
@@ -292,6 +294,12 @@ impl<C: Control> AnyControl for C {
 
     fn is_as_new(&self, state: &ControlState) -> bool {
         Control::is_as_new(self, state.get())
+    }
+
+    fn is_as_new_after(&self, started: Time, ack: Ack, flow: &Flow) -> bool {
+        let mut state = Control::start(self, started);
+        Control::on_ack(self, &mut state, ack, flow);
+        Control::is_as_new(self, &state)
     }
 
     fn may_send(&self, state: &ControlState, bytes: u32, flow: &Flow) -> Option<Time> {

@@ -82,6 +82,8 @@ pub struct NicDesign {
     pub tiers: Option<Tiers>,
     /// Whether a new connection's first packet waits for nothing but its link.
     pub starts_at_once: bool,
+    /// Whether a message of one packet can do without a connection of its own, unless it meets with some incident.
+    pub has_lone_packets: bool,
     /// `transport.retransmit_after`.
     timeout: Option<Time>,
     /// By kind of link, if losses are expected: how long a full queue takes to drain.
@@ -241,6 +243,8 @@ impl NicDesign {
             }
             Connections::Named(_) => None,
         };
+        let has_lone_packets =
+            starts_at_once && matches!(load_balancing, LoadBalancing::Ecmp | LoadBalancing::Reps);
         let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
         let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
         let ack_every =
@@ -278,6 +282,7 @@ impl NicDesign {
             paths,
             tiers: None,
             starts_at_once,
+            has_lone_packets,
             timeout: given.retransmit_after.map(|time| KEYS.period("retransmit_after", time)).transpose()?,
             queue_times: None,
         })
@@ -302,8 +307,7 @@ impl NicDesign {
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
         let Path { round_trip, by_waypoint, on_wires, queues, detour } =
             self.paths.between(ends, now, way, queue_time, parts);
-        let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
-        let usual = least.max(by_waypoint * 2).saturating_add(queues);
+        let usual = self.shortest_default_timeout().max(by_waypoint * 2).saturating_add(queues);
         let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
         Terms {
             slowest_round_trip: by_waypoint,
@@ -312,6 +316,17 @@ impl NicDesign {
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
+    }
+
+    fn shortest_default_timeout(&self) -> Time {
+        if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT }
+    }
+
+    /// No connection has a shorter one.
+    #[inline]
+    pub fn least_timeout(&self) -> Time {
+        let listed = self.tiers.as_ref().map(Tiers::least_timeout);
+        listed.or(self.timeout).unwrap_or_else(|| self.shortest_default_timeout())
     }
 
     /// Whether senders ask for a missing acknowledgement before their timeout. `uet` sends few, and among credit routers that is long.

@@ -2,7 +2,7 @@
 
 use warpsim_model::Time;
 use warpsim_net_base::ids::{EndpointId, RouterId};
-use warpsim_net_topology::layout::divisor::Divisor;
+use warpsim_net_topology::divisor::Divisor;
 
 use super::Terms;
 use crate::Network;
@@ -62,6 +62,12 @@ impl Tiers {
         let terms = Terms { way, ..is_usual.then(|| self.row(ends, network))??.terms };
         debug_assert!(terms == network.nic().terms(ends, ends[0], now, way, network.parts()));
         Some(terms)
+    }
+
+    /// That between two endpoints of one leaf.
+    #[inline]
+    pub fn least_timeout(&self) -> Time {
+        self.rows[0].terms.timeout
     }
 
     /// How long a manifest takes.

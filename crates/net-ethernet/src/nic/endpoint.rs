@@ -174,6 +174,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 self.pacers[usize::from(pacer)].has_timer = false;
                 self.grant(pacer, network, cx);
             }
+            Some(Timer::LonePackets) => self.sender.review_lone_packets(cx.now(), network),
             Some(Timer::AckDue(connection)) => self.on_ack_due(connection, network, cx),
             Some(Timer::Shrink) => {
                 self.sender.connections.shrink();
@@ -192,10 +193,33 @@ impl<L: LinkLayer> Endpoint<L> {
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
+        if self.sender.connections.seed(answer.0.source()).is_some()
+            && self.on_answer_to_seed(answer.0, network, cx)?
+        {
+            return Ok(());
+        }
         match self.sender.on_answer(answer, network, cx)? {
             Some(connection) => self.act_on_answer(connection, answer.0, network, cx),
             None => Ok(()),
         }
+    }
+
+    /// Says whether that has ended a [lone packet](super::lone). Otherwise it makes the seed sprout.
+    #[inline(never)]
+    fn on_answer_to_seed(
+        &mut self,
+        answer: &Frame,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<bool, Impossible> {
+        if !self.sender.end_lone_packet(answer, network, cx) {
+            self.sender.sprout(answer.source(), network);
+            return Ok(false);
+        }
+        if network.traffic_awaits_acks {
+            self.host.on_acknowledged(answer.sequence..answer.sequence + 1, &mut self.sender, network, cx)?;
+        }
+        Ok(true)
     }
 
     #[inline(never)]
@@ -227,14 +251,13 @@ impl<L: LinkLayer> Endpoint<L> {
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
-        if let Some((serial, seed)) = self.receiver.connections.take_seed(frame.source()) {
-            let manifest = seed.manifest();
+        if let Some(manifest) = self.receiver.connections.seed(frame.source()).map(|seed| seed.manifest()) {
             let is_whole = frame.sequence == manifest.first && u64::from(frame.payload()) == manifest.size.0;
             if kind == Kind::Data && is_whole && design.needs.grants.is_none() {
                 return self.receive_whole_message(frame, manifest, counter, network, cx);
             }
             self.receiver.connections.expect_sprouts();
-            self.receiver.plant((serial, frame.source()), manifest, network);
+            self.receiver.sprout(frame.source(), network);
         }
         let found = self.receiver.connections.find(frame.source(), frame.sequence);
         let Some((packet, handle, connection)) =
@@ -429,8 +452,13 @@ fn send_answer<L: LinkLayer>(
     network: &Network,
     cx: &mut Context<L>,
 ) {
-    let answer = || connection.answer(frame, packet, kind, network.nic());
-    sender.make_and_send_control(answer, frame.input, network, cx);
+    sender.make_and_send_control(
+        #[inline(always)]
+        || connection.answer(frame, packet, kind, network.nic()),
+        frame.input,
+        network,
+        cx,
+    );
 }
 
 /// For a connection that has no timer: sets one if it holds an acknowledgement.

@@ -17,6 +17,7 @@ use super::handle::Handle;
 use super::link_layer::{Context, LinkLayer};
 use super::sender::Sender;
 use super::table::{Key, Listed};
+use super::timers::Timer;
 
 /// A new connection stays a seed if so many wait for the link before it.
 const AHEAD_OF_SEED: u32 = 4;
@@ -67,7 +68,7 @@ impl<L: LinkLayer> Sender<L> {
         let entropy_of = |lane: Lane| lane.first_entropy([self.id, to], network);
         let entropy = part.lane.map_or_else(|| self.random.bits() as u16, entropy_of);
         let seed = Seed::new(part, class, entropy, cx.now());
-        if self.ready.flows >= AHEAD_OF_SEED
+        if (self.ready.flows >= AHEAD_OF_SEED || seed.is_lone(design))
             && design.starts_at_once
             && !is_known
             && part.lane.is_none_or(|lane| !self.idle.has((to, lane)))
@@ -122,13 +123,16 @@ impl<L: LinkLayer> Sender<L> {
         }
     }
 
-    /// Makes the connection of a peer's seed, if it has one. That has been waiting for the link.
+    /// Makes the connection of a peer's seed, if it has one.
     #[inline(never)]
     pub(super) fn sprout(&mut self, peer: EndpointId, network: &Network) -> Option<Handle> {
         let (serial, seed) = self.connections.take_seed(peer)?;
         let terms = seed.terms((self.id, peer), None, &mut self.terms, network);
+        let me = self.id;
         let (handle, connection) = self.plant((serial, peer), &seed, &terms, network);
-        connection.waits_for = WaitsFor::Link;
+        if let Some(due) = connection.catch_up_with(&seed, me, network) {
+            self.timers.set(due, Timer::Timeout(handle));
+        }
         Some(handle)
     }
 

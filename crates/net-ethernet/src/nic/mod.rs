@@ -28,6 +28,7 @@ mod idle;
 mod incoming;
 mod intake;
 pub mod link_layer;
+mod lone;
 mod pacer;
 mod packet_set;
 mod part_queue;

@@ -74,7 +74,7 @@ impl Endpoint {
             match timer {
                 Timer::AckDue(handle) => receiver.prefetch::<{ Incoming::BYTES_FOR_PACKETS }>(handle),
                 Timer::Timeout(handle) => sender.connections.prefetch::<OUTGOING>(handle),
-                Timer::Pace(_) | Timer::NextGrant(_) | Timer::Shrink => {}
+                Timer::Pace(_) | Timer::NextGrant(_) | Timer::LonePackets | Timer::Shrink => {}
             }
         }
         sender.prefetch_next();

@@ -132,7 +132,7 @@ impl Receiver {
     }
 
     #[inline(never)]
-    pub fn plant(&mut self, (serial, source): (u32, EndpointId), manifest: Manifest, network: &Network) {
+    fn plant(&mut self, (serial, source): (u32, EndpointId), manifest: Manifest, network: &Network) {
         let part = parts(manifest, network).next().expect("a message has a part");
         let queued = Expected::queued(manifest, (part.first, part.packets), false, network);
         self.connections.add(serial, key_of(source, part), || Incoming::new(source, part.lane, queued));

@@ -220,6 +220,11 @@ impl<L: LinkLayer> Sender<L> {
     fn send_any_as(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         while let Some((mut handle, queue)) = self.next_turn(plane, shape) {
             if let Some(peer) = handle.peer_of_seed() {
+                if self.send_lone_packet(peer, plane, network, cx) {
+                    self.ready.pop(queue);
+                    self.prefetch_ahead(queue);
+                    return self.note_sent((plane, cx.now()), shape, network);
+                }
                 self.connections.expect_sprouts();
                 // A later message may have made it sprout.
                 let sprouted = self.sprout(peer, network).or_else(|| self.connections.oldest(peer));

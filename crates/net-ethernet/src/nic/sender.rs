@@ -40,6 +40,8 @@ pub struct Sender<L: LinkLayer> {
     pub(super) next_plane: u16,
     /// Whether any of its connections has ever had a silent plane. Until then none need be asked.
     pub(super) has_met_silence: bool,
+    /// Whether a timer is set for its [lone packets](super::lone).
+    pub(super) reviews_lone_packets: bool,
     /// When it next looks for a packet to send, or [`Time::MAX`].
     pub(super) wake_at: Time,
     pub(super) random: Random,
@@ -88,6 +90,7 @@ impl<L: LinkLayer> Sender<L> {
             ready: Ready::new(network.nic().shape),
             next_plane: (address % u64::from(planes)) as u16,
             has_met_silence: false,
+            reviews_lone_packets: false,
             earliest_start: Time::ZERO,
             wake_at: Time::MAX,
             late_answer_at: Time::ZERO,
@@ -109,7 +112,9 @@ impl<L: LinkLayer> Sender<L> {
         let nic = NicContext { design: network.nic(), me: self.id, now, waiting_flows: 0 };
         let waiting = self.connections.seeds().filter(|&(other, _)| other == peer).map(|(_, seed)| {
             let terms = seed.terms((self.id, peer), None, &mut TermsCache::default(), network);
-            Connection::new(peer, seed, &terms, network).read(nic)
+            let mut connection = Connection::new(peer, seed, &terms, network);
+            connection.catch_up_with(seed, self.id, network);
+            connection.read(nic)
         });
         let busy = self.connections.iter().filter(|it| it.destination == peer);
         busy.map(|it| it.read(nic)).chain(waiting).collect()
@@ -295,6 +300,7 @@ impl<L: LinkLayer> Sender<L> {
 
     pub fn on_telemetry(&mut self, record: Record, network: &Network) {
         let (destination, sequence) = record.packet();
+        self.sprout(destination, network);
         if let Some((_, connection, packet)) = find(&mut self.connections, destination, sequence) {
             connection.telemetry.get_or_insert_default().add(packet, record.reading(&network.links));
         }

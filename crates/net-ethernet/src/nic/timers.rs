@@ -27,6 +27,8 @@ pub enum Timer {
     NextGrant(u16),
     /// A connection's congestion control lets its next packet go.
     Pace(Handle),
+    /// Some [lone packets](super::lone) may have been unanswered for long.
+    LonePackets,
     /// A connection's oldest unanswered packet may be overdue.
     Timeout(Handle),
     /// A table that has been empty for a while gives back its memory.
@@ -46,8 +48,9 @@ impl Entry {
             Timer::AckDue(handle) => (0, handle),
             Timer::NextGrant(pacer) => (1, Handle { serial: pacer.into(), slot: 0 }),
             Timer::Pace(handle) => (2, handle),
-            Timer::Timeout(handle) => (3, handle),
-            Timer::Shrink => (4, Handle::default()),
+            Timer::LonePackets => (3, Handle::default()),
+            Timer::Timeout(handle) => (4, handle),
+            Timer::Shrink => (5, Handle::default()),
         };
         let low = (kind << u32::BITS | u64::from(serial)) << Self::SLOT_BITS | u64::from(slot);
         Self(u128::from(due.0) << u64::BITS | u128::from(low))
@@ -66,7 +69,8 @@ impl Entry {
             0 => Timer::AckDue(handle),
             1 => Timer::NextGrant(handle.serial as u16),
             2 => Timer::Pace(handle),
-            3 => Timer::Timeout(handle),
+            3 => Timer::LonePackets,
+            4 => Timer::Timeout(handle),
             _ => Timer::Shrink,
         }
     }

@@ -38,6 +38,7 @@ pub fn add_nics(
     network.transport.window = nic.window.0;
     network.nic = Some(nic);
     let tiers = Tiers::new(network, |ends| out_of_band::delay_ahead(ends, network));
-    network.nic.as_mut().expect("it has just been added").tiers = tiers;
+    let nic = network.nic.as_mut().expect("it has just been added");
+    (nic.tiers, nic.has_lone_packets) = (tiers, nic.has_lone_packets && !network.recording.messages);
     Ok(())
 }

@@ -63,6 +63,8 @@ fn busy_switches_and_their_endpoints_have_the_states_of_the_reference_at_every_c
         "traffic = [{ kind = 'shift', by = 1, endpoints.count = 3, size = '60kB', messages = 30, load = 0.9 }]\ntransport.window = '25kB'",
         "traffic = [{ kind = 'uniform', size = '200001B', messages = 20, load = 0.9 }]",
         "traffic = [{ kind = 'uniform', size = '12kB', messages = 50, load = 0.2 }]",
+        "traffic = [{ kind = 'alltoall', size = '900B', iterations = 20 }]",
+        "traffic = [{ kind = 'alltoall', size = '5kB', iterations = 4 }]",
         "topology.planes = 2\ntraffic = [{ kind = 'uniform', size = '120kB', messages = 40, load = 0.9 }]",
         "faults = [{ kind = 'link-down', at = '30us', random = 3 }]\n\
          traffic = [{ kind = 'shift', by = 1, size = '2400kB', messages = 1, arrivals = 'together' }]",

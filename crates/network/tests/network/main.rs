@@ -25,6 +25,7 @@ mod ethernet_departures;
 mod ethernet_figures;
 mod ethernet_nics;
 mod ethernet_plain_port;
+mod ethernet_short_messages;
 mod ethernet_slices;
 mod ethernet_transports;
 mod ethernet_weights;

@@ -47,6 +47,16 @@ fn a_probe_of_a_link_sees_one_direction_and_all_its_parallel_cables() {
 }
 
 #[test]
+fn a_probe_sees_a_connection_whose_only_packet_is_on_its_way() {
+    let study = ethernet(&switch(2)).flow(0, 1, "messages = 200, size = '700B', load = 0.1");
+    let study = study.with("output.probes = [{ from = 0, to = 1, every = '100ns' }]");
+    let in_flight = |study: &Study| samples(&study.run(), "in_flight_bytes");
+    assert!(in_flight(&study).iter().any(|&bytes| bytes > 700.0));
+    // That gives each message a whole connection.
+    assert_eq!(in_flight(&study), in_flight(&study.with("output.records = ['messages']")));
+}
+
+#[test]
 fn a_probe_of_a_connection_has_its_window_and_the_round_trip_of_its_path() {
     let study = ethernet(&switch(2)).flow(0, 1, "messages = 1, size = '120kB', arrivals = 'together'");
     let outcome = study.with("transport.window = '1250B'\noutput.probes = [{ from = 0, to = 1 }]").check();

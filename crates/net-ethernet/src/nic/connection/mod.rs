@@ -4,6 +4,7 @@ mod answers;
 mod opening;
 mod path;
 mod planes;
+mod seed;
 mod sending;
 mod steady;
 mod timeouts;
@@ -20,7 +21,7 @@ use warpsim_net_design::part::Lane;
 use warpsim_net_design::path::Way;
 use warpsim_net_figures::readings::ConnectionReading;
 
-pub use self::opening::Seed;
+pub use self::seed::Seed;
 pub use self::steady::SteadyLink;
 pub use self::timeouts::{Expiry, Insistence};
 use super::feedback::Progress;

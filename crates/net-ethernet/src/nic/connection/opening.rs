@@ -1,69 +1,20 @@
 //! How a connection begins, and what is left of it when it ends.
 
-use std::num::NonZeroU32;
-
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::Time;
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
-use warpsim_net_design::entropy::{Entropies, plane_of};
+use warpsim_net_design::entropy::Entropies;
 use warpsim_net_design::nic::Terms;
-use warpsim_net_design::part::{Lane, Part};
+use warpsim_net_design::part::Part;
 use warpsim_net_design::path::{Detour, Way};
 
-use super::{Congestion, Connection, NicContext, Recovery, WaitsFor};
+use super::{Congestion, Connection, NicContext, Recovery, Seed, WaitsFor};
 use crate::nic::feedback::Progress;
 use crate::nic::go_back_n::GoBackN;
 use crate::nic::idle::IdleConnections;
 use crate::nic::plane_watch::PlaneWatch;
 use crate::nic::scoreboard::Scoreboard;
 use crate::nic::send_queue::SendQueue;
-use crate::nic::table::Key;
-use crate::nic::terms_cache::TermsCache;
-
-/// All that a new connection is made from, but for its peer.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-#[repr(Rust, packed(4))]
-pub struct Seed {
-    created: Time,
-    /// Of its first part.
-    first: u32,
-    packets: NonZeroU32,
-    last_bytes: u16,
-    lane: Option<Lane>,
-    class: u8,
-    first_entropy: u16,
-}
-
-const _: () = assert!(size_of::<Seed>() == 24);
-
-impl Seed {
-    #[inline(always)]
-    pub fn new(part: Part, class: u8, first_entropy: u16, created: Time) -> Self {
-        let (Part { first, last_bytes, lane, .. }, packets) = (part, NonZeroU32::new(part.packets));
-        let packets = packets.expect("a part has packets");
-        Self { created, first, packets, last_bytes, lane, class, first_entropy }
-    }
-
-    #[inline(always)]
-    pub fn key(&self, peer: EndpointId) -> Key {
-        Key { peer, lane: self.lane, first: self.first }
-    }
-
-    /// What it takes from its path to a `peer`, if it knows of no other `way`.
-    #[inline(always)]
-    pub fn terms(
-        &self,
-        (me, peer): (EndpointId, EndpointId),
-        way: Option<Way>,
-        known: &mut TermsCache,
-        network: &Network,
-    ) -> Terms {
-        let planes = if network.nic().is_sprayed() { 1 } else { network.planes().into() };
-        let way = way.unwrap_or(Way { plane: plane_of(self.first_entropy, planes) as u8, ..Way::default() });
-        known.get(([me, peer], me), Some(self.created), way, network)
-    }
-}
 
 impl Congestion {
     pub fn way(&self) -> Way {
@@ -75,7 +26,7 @@ impl Connection {
     /// As it was when its `seed` was created, and as if it had never been busy before.
     #[inline(always)]
     pub fn new(destination: EndpointId, seed: &Seed, terms: &Terms, network: &Network) -> Self {
-        let (design, Seed { created: now, first, packets, last_bytes, lane, class, first_entropy }) =
+        let (design, Seed { created: now, first, packets, last_bytes, lane, class, first_entropy, .. }) =
             (network.nic(), *seed);
         let (profile, entropies) =
             (design.profile(terms.profile), || Entropies::new(&design.load_balancing, now));

@@ -2,7 +2,7 @@
 
 use warpsim_model::Time;
 use warpsim_net_design::Network;
-use warpsim_net_design::nic::Terms;
+use warpsim_net_design::nic::{NicDesign, Terms};
 use warpsim_net_design::path::Detour;
 use warpsim_net_design::wire::frame::{Flag, Frame};
 use warpsim_net_topology::packet::Leg;
@@ -70,7 +70,7 @@ impl Connection {
         feedback.round_trip.filter(|&time| time <= now - self.profile_taken)
     }
 
-    /// The [head start](Self::head_start) of one of its packets.
+    /// The [head start](head_start) of one of its packets.
     #[inline(always)]
     pub(super) fn head_start_of(&self, packet: u32, nic: NicContext) -> Time {
         match self.queue.inner_packets_from(packet) {
@@ -79,11 +79,15 @@ impl Connection {
         }
     }
 
-    /// How much sooner a packet of so many `bytes` is answered than a full one. A control that took its round trip for the
-    /// path's would see a queue in that of every full packet.
     pub(super) fn head_start(&self, bytes: u32, nic: NicContext) -> Time {
-        let full = self.queue.full_bytes();
-        let share = f64::from(full - bytes) / f64::from(full + nic.design.ack_bytes);
-        Time((self.on_wires.0 as f64 * share).ceil() as u64)
+        head_start(bytes, self.on_wires, nic.design)
     }
+}
+
+/// How much sooner a packet of so many `bytes` is answered than a full one, which spends some time `on_wires`. A control that took its
+/// round trip for the path's would see a queue in that of every full packet.
+#[inline]
+pub(super) fn head_start(bytes: u32, on_wires: Time, design: &NicDesign) -> Time {
+    let share = f64::from(design.full_bytes - bytes) / f64::from(design.full_bytes + design.ack_bytes);
+    Time((on_wires.0 as f64 * share).ceil() as u64)
 }

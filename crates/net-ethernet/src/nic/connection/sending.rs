@@ -8,6 +8,16 @@ use super::{Connection, NicContext, Recovery};
 use crate::nic::feedback::Progress;
 use crate::nic::send_queue::Packet;
 
+/// What a data packet is to say.
+pub(super) struct Leaving {
+    packet: Packet,
+    is_new: bool,
+    is_watched: bool,
+    /// For an acknowledgement, and for grants.
+    asks: bool,
+    target: u32,
+}
+
 impl Connection {
     /// The time from which its next packet may go, unless it has none or must wait for an answer.
     #[inline(always)]
@@ -74,6 +84,19 @@ impl Connection {
         random: &mut Random,
         nic: NicContext,
     ) -> Frame {
+        let Leaving { packet, is_new, is_watched, asks, target } = self.note_sending(start, nic);
+        let mut frame = self.frame(Kind::Data, packet.sequence, plane, random, nic);
+        frame.set_data(self.class, packet.bytes - header, start);
+        frame.set(Flag::Watched, is_watched);
+        frame.set(Flag::Retransmitted, !is_new);
+        frame.set(Flag::AsksForAck, asks);
+        frame.set_running_total(target);
+        frame
+    }
+
+    /// All of that but the frame.
+    #[inline(always)]
+    pub(super) fn note_sending(&mut self, start: Time, nic: NicContext) -> Leaving {
         let Progress { next: number, unacknowledged, .. } = self.progress;
         let packet = self.queue.packet(number);
         let is_new = !self.is_retransmitting();
@@ -95,13 +118,7 @@ impl Connection {
         };
         (self.last_active, self.requests) = (nic.now, 0);
         self.filled_window_at = if is_new && is_at_largest_window { start } else { Time::MAX };
-        let mut frame = self.frame(Kind::Data, packet.sequence, plane, random, nic);
-        frame.set_data(self.class, packet.bytes - header, start);
-        frame.set(Flag::Watched, is_watched);
-        frame.set(Flag::Retransmitted, !is_new);
-        frame.set(Flag::AsksForAck, asks | !is_new | is_at_limit);
-        frame.set_running_total(target);
-        frame
+        Leaving { packet, is_new, is_watched, asks: asks | !is_new | is_at_limit, target }
     }
 
     /// Returns whether the packet asks for an acknowledgement, whether it fills the largest window, and its target.

@@ -3,7 +3,7 @@
 //! Most peers have one connection, and a single entry of eight bytes leads to it, both from a frame and from a new message.
 //!
 //! An all-to-all opens hundreds at once, most of which wait long for their first packet. Until then such a one is a *seed* of
-//! under 32 bytes. It *sprouts* in the slot that was freed last, which is still in the cache.
+//! 40 bytes at most. It *sprouts* in the slot that was freed last, which is still in the cache.
 
 mod crowd;
 mod prefetch;
@@ -219,13 +219,13 @@ impl<C: Listed, S> Table<C, S> {
     #[inline(always)]
     pub fn sow(&mut self, peer: EndpointId, seed: S) -> Handle {
         let serial = self.draw_serial();
-        let place = self.seeds.add(serial, seed);
+        let place = self.seeds.add(serial, peer, seed);
         self.sole.entry(peer.0, || Entry::new(Where::Seed(place)));
         self.has_grown |= place as usize >= SPARE_SLOTS;
         Handle::of_seed(serial, peer)
     }
 
-    /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection, or else [forget](Self::forget) it.
+    /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection.
     #[inline(always)]
     pub fn take_seed(&mut self, peer: EndpointId) -> Option<(u32, S)> {
         match (self.seeds.len() > 0).then(|| self.sole.get(peer.0))??.get() {
@@ -234,10 +234,23 @@ impl<C: Listed, S> Table<C, S> {
         }
     }
 
-    /// For a seed that has needed no slot.
+    #[inline(always)]
+    pub fn seed(&mut self, peer: EndpointId) -> Option<&mut S> {
+        match (self.seeds.len() > 0).then(|| self.sole.get(peer.0))??.get() {
+            Where::Seed(place) => self.seeds.get(place),
+            Where::Slot(slot) => {
+                self.recent = Recent { peer, slot };
+                None
+            }
+        }
+    }
+
+    /// Drops a peer's seed, which has needed no slot.
     #[inline(always)]
     pub fn forget(&mut self, peer: EndpointId, timers: &mut Timers, now: Time) {
-        self.sole.remove(peer.0);
+        if let Some(Where::Seed(place)) = self.sole.remove(peer.0).map(Entry::get) {
+            self.seeds.take(place);
+        }
         self.settle(timers, now);
     }
 
@@ -250,10 +263,7 @@ impl<C: Listed, S> Table<C, S> {
     }
 
     pub fn seeds(&self) -> impl Iterator<Item = (EndpointId, &S)> {
-        self.sole.iter().filter_map(|(peer, entry)| match entry.get() {
-            Where::Seed(place) => Some((EndpointId(peer), self.seeds.get(place)?)),
-            Where::Slot(_) => None,
-        })
+        self.seeds.iter()
     }
 
     /// The connection that a `peer` has had for longest.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch_at};
+use warpsim_net_base::ids::EndpointId;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Seeds<S> {
@@ -13,8 +14,8 @@ pub struct Seeds<S> {
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 enum Place<S> {
-    /// With its serial.
-    Taken(u32, S),
+    /// With its serial and its peer.
+    Taken(u32, EndpointId, S),
     /// With the one that was freed before it.
     Vacant(u32),
 }
@@ -33,8 +34,8 @@ impl<S> Seeds<S> {
 
     /// Returns its place.
     #[inline(always)]
-    pub fn add(&mut self, serial: u32, seed: S) -> u32 {
-        let (place, taken) = (self.vacant, Place::Taken(serial, seed));
+    pub fn add(&mut self, serial: u32, peer: EndpointId, seed: S) -> u32 {
+        let (place, taken) = (self.vacant, Place::Taken(serial, peer, seed));
         self.len += 1;
         self.vacant = match self.places.get_mut(place as usize) {
             Some(vacant) => match std::mem::replace(vacant, taken) {
@@ -52,7 +53,8 @@ impl<S> Seeds<S> {
     #[inline(always)]
     pub fn take(&mut self, place: u32) -> (u32, S) {
         let vacant = Place::Vacant(std::mem::replace(&mut self.vacant, place));
-        let Place::Taken(serial, seed) = std::mem::replace(&mut self.places[place as usize], vacant) else {
+        let Place::Taken(serial, _, seed) = std::mem::replace(&mut self.places[place as usize], vacant)
+        else {
             unreachable!("a seed is listed only while it is here")
         };
         self.len -= 1;
@@ -63,8 +65,16 @@ impl<S> Seeds<S> {
         (serial, seed)
     }
 
-    pub fn get(&self, place: u32) -> Option<&S> {
-        if let Place::Taken(_, seed) = self.places.get(place as usize)? { Some(seed) } else { None }
+    #[inline(always)]
+    pub fn get(&mut self, place: u32) -> Option<&mut S> {
+        if let Place::Taken(.., seed) = self.places.get_mut(place as usize)? { Some(seed) } else { None }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (EndpointId, &S)> {
+        self.places.iter().filter_map(|place| match place {
+            Place::Taken(_, peer, seed) => Some((*peer, seed)),
+            Place::Vacant(_) => None,
+        })
     }
 
     pub fn shrink_to_fit(&mut self) {
