@@ -158,6 +158,8 @@ pub struct Delivery {
 #[derive(Clone, Copy, Debug, Default, Portable)]
 pub struct Deliveries {
     pub packets: u32,
+    /// How much more payload they had room for.
+    pub unused: u64,
     pub hops: u64,
     pub latency_sum: u64,
     pub latency_max: u64,
@@ -169,6 +171,7 @@ impl Deliveries {
     pub fn add(&mut self, last: Time, latency: Time, hops: u16) {
         self.merge(Self {
             packets: 1,
+            unused: 0,
             hops: hops.into(),
             latency_sum: latency.0,
             latency_max: latency.0,
@@ -179,6 +182,7 @@ impl Deliveries {
     #[inline(always)]
     pub fn merge(&mut self, other: Self) {
         self.packets += other.packets;
+        self.unused += other.unused;
         self.hops += other.hops;
         self.latency_sum += other.latency_sum;
         self.latency_max = self.latency_max.max(other.latency_max);

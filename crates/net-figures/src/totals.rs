@@ -147,19 +147,21 @@ impl Tally {
         }
     }
 
-    /// Counts packets with one `payload`, between the same edges. If the last may lie across one, it leaves their arrival
+    /// Counts packets with room for one `payload`, between the same edges. If the last may lie across one, it leaves their arrival
     /// out, and returns the start of their interval.
     #[inline(always)]
     fn deliver_many(&mut self, deliveries: Deliveries, payload: u32, network: &Network) -> Option<Time> {
         let (Deliveries { hops, latency_sum, latency_max, last: time, .. }, packets) =
             (deliveries, u64::from(deliveries.packets));
-        let (window, bytes) =
-            (&network.recording.window, packets * u64::from(network.transport.wire_bytes(payload)));
+        let (window, bytes) = (
+            &network.recording.window,
+            packets * u64::from(network.transport.wire_bytes(payload)) - deliveries.unused,
+        );
         self.last_delivery.record(time);
         self.hops += hops;
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
         sample.delivered += packets;
-        sample.payload += packets * u64::from(payload);
+        sample.payload += packets * u64::from(payload) - deliveries.unused;
         sample.latency_sum += u128::from(latency_sum);
         sample.latency_max.record(latency_max);
         // No packet begins to arrive before this, unless it has wrapped round.

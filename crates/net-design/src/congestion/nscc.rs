@@ -251,7 +251,7 @@ impl Control for Nscc {
         Some(control::Window::new(window.size as u32, window.largest as u32, self.packet as u32))
     }
 
-    #[inline]
+    #[inline(always)]
     fn on_ack(&self, window: &mut Window, ack: Ack, flow: &Flow) {
         let mut delay = window.average_delay;
         if let Some(round_trip) = ack.round_trip {

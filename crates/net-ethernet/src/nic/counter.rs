@@ -126,11 +126,12 @@ impl Counter for Summing {
     #[inline(always)]
     fn count_delivered(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         let Delivery { time, latency, payload, leg, measured, .. } = delivery;
-        let is_usual = payload == network.transport.mtu && leg == Leg::Direct && latency < LONGEST_LATENCY;
+        let is_usual = leg == Leg::Direct && latency < LONGEST_LATENCY;
         if !(is_usual && self.period.contains(&time)) {
             return self.count_unusual(delivery, network, cx);
         }
         self.delivered.add(time, latency, delivery.hops);
+        self.delivered.unused += u64::from(network.transport.mtu - payload);
         if measured {
             cx.observe(Observation::Latency(latency));
         }

@@ -13,18 +13,18 @@ pub struct Handle {
 }
 
 impl Handle {
-    /// No table has a slot with this bit, and no endpoint's number has it.
+    /// No table has a slot with this bit.
     const SEED: u32 = 1 << 31;
 
-    /// That of a [seed](super::table), which has no slot yet.
+    /// That of a [seed](super::table) at some `place` among the seeds. It has no slot yet.
     #[inline(always)]
-    pub fn of_seed(serial: u32, peer: EndpointId) -> Self {
-        Self { serial, slot: Self::SEED | peer.0 }
+    pub fn of_seed(peer: EndpointId, place: u32) -> Self {
+        Self { serial: peer.0, slot: Self::SEED | place }
     }
 
-    /// Its peer, if it is one of those.
+    /// Its peer and its place, if it is one of those.
     #[inline(always)]
-    pub fn peer_of_seed(self) -> Option<EndpointId> {
-        self.slot.checked_sub(Self::SEED).map(EndpointId)
+    pub fn seed(self) -> Option<(EndpointId, u32)> {
+        self.slot.checked_sub(Self::SEED).map(|place| (EndpointId(self.serial), place))
     }
 }

@@ -46,7 +46,7 @@ pub struct Incoming {
     first: u32,
     since: u32,
     /// From the first that has not come on.
-    pub parts: PartQueue<Expected>,
+    pub parts: PartQueue<Expected, 0>,
 }
 
 /// The full packets that a receiver expects next.

@@ -20,13 +20,13 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     pub(super) fn send_lone_packet(
         &mut self,
-        peer: EndpointId,
+        (peer, place): (EndpointId, u32),
         plane: usize,
         network: &Network,
         cx: &mut Context<L>,
     ) -> bool {
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
-        let seed = self.connections.seed(peer).filter(|seed| seed.is_lone(nic.design));
+        let seed = self.connections.seed_at((peer, place)).filter(|seed| seed.is_lone(nic.design));
         let Some(seed) = seed.filter(|_| port.free_at <= nic.now) else { return false };
         let frame = seed.send(peer, network.transport.header, &mut self.random, nic);
         self.link.send_data((plane, port), &frame, network, cx);

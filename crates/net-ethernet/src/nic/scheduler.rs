@@ -18,7 +18,7 @@ use super::sender::{Sender, set_timer};
 use super::timers::{Timer, Timers};
 use crate::port::Port;
 
-const TURNS_AHEAD: usize = 2;
+const TURNS_AHEAD: usize = 3;
 
 impl<L: LinkLayer> Sender<L> {
     /// Sends what is due now, at the time that it has [noted](Self::wake_at).
@@ -219,8 +219,8 @@ impl<L: LinkLayer> Sender<L> {
     #[inline(always)]
     fn send_any_as(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
         while let Some((mut handle, queue)) = self.next_turn(plane, shape) {
-            if let Some(peer) = handle.peer_of_seed() {
-                if self.send_lone_packet(peer, plane, network, cx) {
+            if let Some(seed @ (peer, _)) = handle.seed() {
+                if self.send_lone_packet(seed, plane, network, cx) {
                     self.ready.pop(queue);
                     self.prefetch_ahead(queue);
                     return self.note_sent((plane, cx.now()), shape, network);
@@ -307,9 +307,6 @@ impl<L: LinkLayer> Sender<L> {
     fn prefetch_ahead(&self, queue: usize) {
         if let Some(handle) = self.ready.behind_front(queue, TURNS_AHEAD) {
             self.connections.prefetch::<{ Connection::BYTES_FOR_SENDING }>(handle);
-            if let Some(later) = self.ready.behind_front(queue, 2 * TURNS_AHEAD) {
-                self.connections.prefetch_entry_of(later);
-            }
         }
     }
 

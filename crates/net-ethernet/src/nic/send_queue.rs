@@ -20,7 +20,7 @@ pub struct SendQueue {
     /// All the packets and bytes that it has been given.
     pub packets: u32,
     pub bytes: u64,
-    parts: PartQueue<Sizes>,
+    parts: PartQueue<Sizes, 1>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]

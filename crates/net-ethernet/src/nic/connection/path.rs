@@ -89,5 +89,7 @@ impl Connection {
 #[inline]
 pub(super) fn head_start(bytes: u32, on_wires: Time, design: &NicDesign) -> Time {
     let share = f64::from(design.full_bytes - bytes) / f64::from(design.full_bytes + design.ack_bytes);
-    Time((on_wires.0 as f64 * share).ceil() as u64)
+    // To round up would take a call, on the oldest processors that it is built for.
+    let time = on_wires.0 as i64 as f64 * share;
+    Time(time as i64 as u64 + u64::from((time as i64 as f64) < time))
 }

@@ -222,7 +222,7 @@ impl<C: Listed, S> Table<C, S> {
         let place = self.seeds.add(serial, peer, seed);
         self.sole.entry(peer.0, || Entry::new(Where::Seed(place)));
         self.has_grown |= place as usize >= SPARE_SLOTS;
-        Handle::of_seed(serial, peer)
+        Handle::of_seed(peer, place)
     }
 
     /// Takes out a peer's seed, with its serial. The caller must [add](Self::add) its connection.
@@ -237,12 +237,18 @@ impl<C: Listed, S> Table<C, S> {
     #[inline(always)]
     pub fn seed(&mut self, peer: EndpointId) -> Option<&mut S> {
         match (self.seeds.len() > 0).then(|| self.sole.get(peer.0))??.get() {
-            Where::Seed(place) => self.seeds.get(place),
+            Where::Seed(place) => self.seeds.get(peer, place),
             Where::Slot(slot) => {
                 self.recent = Recent { peer, slot };
                 None
             }
         }
+    }
+
+    /// The same for one that was put at some `place`, unless it has sprouted.
+    #[inline(always)]
+    pub fn seed_at(&mut self, (peer, place): (EndpointId, u32)) -> Option<&mut S> {
+        self.seeds.get(peer, place)
     }
 
     /// Drops a peer's seed, which has needed no slot.

@@ -41,16 +41,10 @@ impl<C: Listed, S> Table<C, S> {
     /// Prefetches so many of the first bytes of the slot that a connection is in, or was; or else its seed.
     #[inline(always)]
     pub fn prefetch<const BYTES: usize>(&self, handle: Handle) {
-        match handle.peer_of_seed() {
-            Some(peer) => self.prefetch_peer::<0>(peer, 0),
+        match handle.seed() {
+            Some((_, place)) => self.seeds.prefetch(place),
             None => self.prefetch_bytes::<BYTES>(handle.slot),
         }
-    }
-
-    /// Prefetches what leads to a seed, and nothing for any other connection.
-    #[inline(always)]
-    pub fn prefetch_entry_of(&self, handle: Handle) {
-        handle.peer_of_seed().inspect(|peer| self.sole.prefetch(peer.0));
     }
 
     #[inline(always)]

@@ -47,6 +47,7 @@ impl<S> Seeds<S> {
                 place + 1
             }
         };
+        self.prefetch_vacancy();
         place
     }
 
@@ -66,8 +67,11 @@ impl<S> Seeds<S> {
     }
 
     #[inline(always)]
-    pub fn get(&mut self, place: u32) -> Option<&mut S> {
-        if let Place::Taken(.., seed) = self.places.get_mut(place as usize)? { Some(seed) } else { None }
+    pub fn get(&mut self, peer: EndpointId, place: u32) -> Option<&mut S> {
+        match self.places.get_mut(place as usize)? {
+            Place::Taken(_, own, seed) if *own == peer => Some(seed),
+            _ => None,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (EndpointId, &S)> {
