@@ -12,6 +12,8 @@
 //! 0 each time that it gets busy. At each end a [table] leads from a peer to its connection, whose [parts](part_queue) lead
 //! from the one number to the other.
 //!
+//! A connection that waits for its first packet is only a *seed* in that table, and a [lone] packet's may never be more.
+//!
 //! A NIC has no events of its own. It keeps its [timers], says when it next has work, and is [advanced](advance) to then.
 //! `journal/flat-connections.md` has the reasons.
 
@@ -36,6 +38,7 @@ mod plane_watch;
 mod prefetch;
 mod ready;
 mod receiver;
+mod reception;
 mod scheduler;
 mod scoreboard;
 mod send_queue;
