@@ -58,6 +58,14 @@ pub(super) struct Point {
     pub is_of_another_release: bool,
 }
 
+/// What decides the resources of a run.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub is_estimate: bool,
+    pub useful_workers: usize,
+    pub footprint: Bytes,
+}
+
 impl Point {
     /// The `source` has the `values` applied.
     pub fn new(
@@ -147,6 +155,11 @@ impl Point {
             effective: 0,
             is_of_another_release: true,
         }
+    }
+
+    pub fn demand(&self) -> Demand {
+        let Self { useful_workers, footprint, .. } = *self;
+        Demand { is_estimate: self.fidelity == Fidelity::Flow, useful_workers, footprint }
     }
 
     /// Refuses a `folder` whose files would be taken for this run's, and are not.

@@ -18,7 +18,7 @@ use super::sender::{Sender, set_timer};
 use super::timers::{Timer, Timers};
 use crate::port::Port;
 
-const TURNS_AHEAD: usize = 2;
+const TURNS_AHEAD: usize = 3;
 
 impl<L: LinkLayer> Sender<L> {
     /// Sends what is due now, at the time that it has [noted](Self::wake_at).
@@ -26,15 +26,20 @@ impl<L: LinkLayer> Sender<L> {
     pub fn on_wake(&mut self, counter: &mut impl Counter, network: &Network, cx: &mut Context<L>) {
         self.wake_at = Time::MAX;
         // Nearly always there is one link and one class, whose turn a routine packet has.
-        if let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue())
-            && port.paused == 0
-            && (port.free_at > cx.now()
-                || self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx))
-        {
-            self.wake_at = self.ports[0].free_at;
-            return;
+        let ([port], Some(handle)) = (&self.ports[..], self.ready.front_of_only_queue()) else {
+            return self.serve(network, cx);
+        };
+        if port.paused != 0 {
+            return self.serve(network, cx);
         }
-        self.serve(network, cx);
+        if port.free_at <= cx.now() && !self.send_routine((0, handle, 0), Shape::SINGLE, counter, network, cx)
+        {
+            self.send_any_data(0, network, cx);
+            if self.next_turn(0, Shape::SINGLE).is_none() {
+                return;
+            }
+        }
+        self.wake_at = self.ports[0].free_at.max(cx.now());
     }
 
     pub fn on_pace(&mut self, handle: Handle, network: &Network, cx: &mut Context<L>) {
@@ -193,10 +198,39 @@ impl<L: LinkLayer> Sender<L> {
     }
 
     /// As [`Self::send_data`], for any packet, and even if the link is not free yet.
-    #[inline(never)]
+    #[inline(always)]
     fn send_any_data(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
-        let shape = network.nic().shape;
-        while let Some((handle, queue)) = self.next_turn(plane, shape) {
+        match network.nic().shape {
+            Shape { planes: 1, classes: 1, .. } => self.send_any_single(network, cx),
+            _ => self.send_any_other(plane, network, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn send_any_single(&mut self, network: &Network, cx: &mut Context<L>) {
+        self.send_any_as(0, Shape::SINGLE, network, cx);
+    }
+
+    #[inline(never)]
+    fn send_any_other(&mut self, plane: usize, network: &Network, cx: &mut Context<L>) {
+        self.send_any_as(plane, network.nic().shape, network, cx);
+    }
+
+    #[inline(always)]
+    fn send_any_as(&mut self, plane: usize, shape: Shape, network: &Network, cx: &mut Context<L>) {
+        while let Some((mut handle, queue)) = self.next_turn(plane, shape) {
+            if let Some(seed @ (peer, _)) = handle.seed() {
+                if self.send_lone_packet(seed, plane, network, cx) {
+                    self.ready.pop(queue);
+                    self.prefetch_ahead(queue);
+                    return self.note_sent((plane, cx.now()), shape, network);
+                }
+                self.connections.expect_sprouts();
+                // A later message may have made it sprout.
+                let sprouted = self.sprout(peer, network).or_else(|| self.connections.oldest(peer));
+                handle = sprouted.expect("a connection can't end before it has sent anything");
+                self.ready.rename_front(queue, handle);
+            }
             let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
             let start = port.free_at.max(cx.now());
             // While it waited it may have ended, or its window may have shrunk.
@@ -271,12 +305,9 @@ impl<L: LinkLayer> Sender<L> {
     /// Prefetches the connection that sends a few turns from now.
     #[inline(always)]
     fn prefetch_ahead(&self, queue: usize) {
-        self.ready.behind_front(queue, TURNS_AHEAD).inspect(|&handle| self.prefetch_for_sending(handle));
-    }
-
-    #[inline(always)]
-    fn prefetch_for_sending(&self, handle: Handle) {
-        self.connections.prefetch_part::<{ Connection::BYTES_FOR_SENDING }>(handle);
+        if let Some(handle) = self.ready.behind_front(queue, TURNS_AHEAD) {
+            self.connections.prefetch::<{ Connection::BYTES_FOR_SENDING }>(handle);
+        }
     }
 
     /// Prefetches those that send before that one.
@@ -284,9 +315,9 @@ impl<L: LinkLayer> Sender<L> {
     pub fn prefetch_next(&self) {
         for queue in 0..self.ready.queues() {
             let Some(front) = self.ready.front(queue) else { continue };
-            self.prefetch_for_sending(front);
-            for turns in 1..=TURNS_AHEAD {
-                self.ready.behind_front(queue, turns).inspect(|&handle| self.prefetch_for_sending(handle));
+            let later = (1..=TURNS_AHEAD).map_while(|turns| self.ready.behind_front(queue, turns));
+            for handle in std::iter::once(front).chain(later) {
+                self.connections.prefetch::<{ Connection::BYTES_FOR_SENDING }>(handle);
             }
         }
     }
