@@ -48,6 +48,8 @@ Some things that the entries take for granted:
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
+- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
+- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.

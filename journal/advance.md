@@ -81,7 +81,7 @@ at 25 Gbit/s, 1.25 times at 100 and 1.05 times at 400. Going in the order of tim
 | A calm output that merges data and control, and then one that keeps them apart (kept) | 3% off bursts, and 6% more. |
 | A loop for a streak of packets that find their link free (37d46042) | No gain. |
 | Quanta as long as the least delay, 551 ns where they are 350 | None in the step, and rings took 4% longer. |
-| Mail in pages | Not built. Copies of mail are 13% of bursts on one worker, and pages would save an estimated 5% at most. |
+| Mail in pages | [Built later.](paged-mail.md) |
 
 ## Weights
 

@@ -5,14 +5,11 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use warpsim_model::kernel::{Arrival, Envelope, Key, REACH, Refund};
 use warpsim_model::{Event, LpId, Time, prefetch_at};
 
-use super::paged_mail::PagedMail;
+use super::paged_mail::{PATIENCE, PagedMail};
 use crate::wire::{self, Parcelled};
 
 /// A mailbox keeps room for so many events however few it had.
 pub(super) const SPARE_ROOM: usize = 256;
-/// A host in a cluster has several rounds for each that brings much mail. So the narrow lanes keep their room until it has
-/// been too much so many times in a row.
-pub(super) const PATIENCE: u8 = 16;
 
 /// A list is fetched so many bytes ahead of its end.
 const AHEAD: usize = 1024;

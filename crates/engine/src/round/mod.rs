@@ -3,7 +3,7 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | what a round is given and gives back | `plan` with its `mode` and `long_window`, and `mail` with its `mailbox` and `sorted_mail`, which `routes` directs |
+//! | what a round is given and gives back | `plan` with its `mode` and `long_window`, and `mail` with its `mailbox`, `paged_mail` and `sorted_mail`, which `routes` directs |
 //! | who runs which task | `scheduler`, which keeps a `summary` of each output |
 //! | what is the same in every round | `setup` and `options` |
 //! | what the turns have done | `activity` |

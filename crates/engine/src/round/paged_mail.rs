@@ -8,7 +8,6 @@ use warpsim_model::kernel::prefetch_to_write;
 use warpsim_model::prefetch_at;
 use zerocopy::FromZeros;
 
-use super::mailbox::PATIENCE;
 use super::summary::Receivers;
 
 /// So many items fill a page.
@@ -19,6 +18,9 @@ const AHEAD: usize = 4;
 const READ_AHEAD: usize = 6;
 /// There may always be so many pages, however few are used.
 const SPARE_PAGES: usize = 64;
+/// A host in a cluster has several rounds for each that brings much mail. So mail keeps its room until it has
+/// been too much so many times in a row.
+pub(super) const PATIENCE: u8 = 16;
 
 pub(crate) struct PagedMail<T> {
     /// All the pages. A list is named by the place after its last item, or by zero if it is empty.

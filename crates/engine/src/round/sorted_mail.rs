@@ -11,7 +11,8 @@ use fixedbitset::FixedBitSet;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, prefetch_at, prefetch_one};
 
-use super::mailbox::{AntiMessage, Bundle, PATIENCE, SPARE_ROOM};
+use super::mailbox::{AntiMessage, Bundle, SPARE_ROOM};
+use super::paged_mail::PATIENCE;
 use super::routes::Routes;
 use super::summary::Receivers;
 
