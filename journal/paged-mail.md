@@ -43,7 +43,7 @@ The machine's load was 100 to 270. Compared builds shared one core, or ran in tu
 | then no heap of departures in those | the same, at another time | 327 | 308 |
 | the same, against dealing out | a shift at 100 Gbit/s | 253 | 231 |
 
-All of it, with [the balancer's changes](step-blocks.md), on a quiet 32-core machine with no AVX-512. 82387bb5 is as fast as 763513f2. The two ran in turn. The last two rows include earlier work.
+All of it, with [the balancer's changes](step-blocks.md), on a quiet 32-core machine with no AVX-512. 82387bb5 is as fast as 763513f2. The two ran in turn. These ratios include [the work in between](advance.md#what-it-gained), which gave 0.94 for `step-16k`, 1.06 for the slice of bursts, 1.15 for `rpc` and 1.13 for the main job.
 
 | wall time, s | 82387bb5 | e625d66c | ratio of the medians |
 | --- | --- | --- | --- |

@@ -7,11 +7,11 @@ In a training step, each of 16 stages sends a burst to the next, and the load mo
 1. **Each burst found its blocks merged.** They had been cold since the last, and every plan merges cold blocks for nothing. The split came about 100 rounds into the burst.
 2. **A plan could wait for 165 rounds.** It also merged idle blocks, whose LPs had run far ahead on speculation, and it waited until GVT had caught up with those. Each round made a new plan, with other blocks to wait for.
 3. **Blocks were too large for the cache.** A block's size went by the weight of its LPs. But an LP that is [advanced](advance.md) has all of a quantum's packets in hand, and each passes through a queue. Eight busy leaves
-   have an ideal weight and touch 5 MB in a turn. One worker ran whole pods.
+   have an ideal weight and touch about 5 MB in a turn. One worker ran whole pods.
 
 ## The design
 
-- **A cut that is made again is kept,** for eight times as long as it has been known. So a load that passes once leaves nothing behind, and one that keeps coming is cut for two or three times.
+- **A cut that is made again is kept,** for eight times as long as it has been known. So a load that passes once leaves nothing behind, and one that keeps coming is cut for a few times. In the balancer's test, three hot spots in turn need no recut after four cycles, and without this rule three or four in each.
 - **A block that is to be replaced undoes its speculation,** and the same plan is tried for up to eight rounds.
 - **Where LPs are advanced, each event of a round adds three cache lines to its block's weight.** A block that its events alone would crowd is split, even if rounds are even, or there is only one worker. Credit fabrics are left as they were:
   their quanta are far shorter than their rounds, and their blocks were tuned by timing.
@@ -24,7 +24,7 @@ In a training step, each of 16 stages sends a burst to the next, and the load mo
 | blocks of one pod, and of one leaf | 138, 108 |
 | blocks of four leaves, and of one leaf, on another core | 77.8, 73.4 |
 
-The slice of bursts, which is an eighth as large, gained 0 to 5%. The first two rules were not timed by themselves. In the log of `step-16k`, a stage's bursts need no plan from its third on.
+The slice of bursts, which is an eighth as large, gained 0 to 5%. The first two rules were not timed by themselves. In the log of `step-16k`, the fifth burst of the first stage needed no plan.
 
 `step-16k` to 740 ms went from 22.6 s to 15.6 on 32 cores, [with the other changes](paged-mail.md#what-each-part-gained). One of those runs had this timeline:
 

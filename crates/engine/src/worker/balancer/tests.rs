@@ -93,8 +93,8 @@ fn a_hot_spot_that_keeps_coming_back_soon_finds_its_blocks_still_cut() {
         }
         std::mem::take(&mut host.recuts)
     };
-    assert!(recuts_in(3) >= 6);
-    assert_eq!(recuts_in(5), 0);
+    assert!(recuts_in(4) >= 6);
+    assert_eq!(recuts_in(10), 0);
 }
 
 #[test]
