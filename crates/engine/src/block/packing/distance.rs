@@ -1,0 +1,78 @@
+//! Finding the earlier bytes that a line is most like.
+
+use super::{LEAST_DISTANCE, LINE, line_at, line_before};
+
+/// Records of up to this size are searched for, by so many of a line's bytes.
+const REACH: usize = 512;
+const SAMPLES: usize = 40;
+
+/// Keeps a distance while it does about as well as it did at first, and then tries others.
+pub(super) struct Search<'a> {
+    /// Where the values end that the bytes hold, and the one that it has come to.
+    ends: &'a [usize],
+    value: usize,
+    distance: usize,
+    /// How many bytes of a line may differ.
+    tolerated: u32,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(ends: &'a [usize]) -> Self {
+        Self { ends, value: 0, distance: 0, tolerated: 0 }
+    }
+
+    /// The distance for the line at a place. Lines are taken in order.
+    #[inline(always)]
+    pub fn next(&mut self, plain: &[u8], place: usize) -> usize {
+        let mut least = count_differences(plain, place, self.distance);
+        if least > self.tolerated && place >= REACH {
+            self.value += self.ends[self.value..].iter().take_while(|&&end| end <= place + LINE / 2).count();
+            // Two values are most alike if their beginnings are side by side, or their ends.
+            let [last, own] = [self.value.saturating_sub(1), self.value].map(|value| self.length_of(value));
+            for other in [0, likeliest(plain, place), last, own] {
+                if (other == 0 || (LEAST_DISTANCE..=place.min(u16::MAX.into())).contains(&other))
+                    && let count = count_differences(plain, place, other)
+                    && count < least
+                {
+                    (self.distance, least) = (other, count);
+                }
+            }
+            self.tolerated = least + least / 4 + 4;
+        }
+        self.tolerated = self.tolerated.min(least + least / 2 + 8);
+        self.distance
+    }
+
+    fn length_of(&self, value: usize) -> usize {
+        let start = value.checked_sub(1).map_or(0, |last| self.ends[last]);
+        self.ends.get(value).map_or(0, |end| end - start)
+    }
+}
+
+/// How many bytes of a line differ. The first does not count, so that the sum fits in a byte.
+#[inline(always)]
+fn count_differences(plain: &[u8], place: usize, distance: usize) -> u32 {
+    let (own, other, mut count) = (line_at(plain, place), line_before(plain, place, distance), 0_u8);
+    for byte in 0..LINE {
+        count = count.wrapping_add(u8::from(own[byte] != other[byte]));
+    }
+    count.wrapping_sub(u8::from(own[0] != other[0])).into()
+}
+
+/// The shortest distance at which most samples recur.
+#[inline(always)]
+fn likeliest(plain: &[u8], place: usize) -> usize {
+    let mut matches = [0_u8; REACH];
+    for sample in (0..SAMPLES).map(|count| place + LINE - 1 - 5 * count) {
+        let (own, earlier) = (plain[sample], &plain[sample - REACH..][..REACH]);
+        for byte in 0..REACH {
+            matches[byte] += u8::from(earlier[byte] == own);
+        }
+    }
+    matches[REACH + 1 - LEAST_DISTANCE..].fill(0);
+    let mut best = 0;
+    for (byte, &count) in matches.iter().enumerate() {
+        best = best.max(u16::from(count) * REACH as u16 + byte as u16);
+    }
+    REACH - usize::from(best) % REACH
+}
