@@ -6,9 +6,9 @@ use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{ClusterShape, Partition};
-use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
-use warpsim_engine::{Entry, Malformed};
-use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours, REACH};
+use warpsim_engine::worker::{BadInput, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
+use warpsim_engine::{Entry, Malformed, sequential};
+use warpsim_model::kernel::{Envelope, Key, REACH};
 use warpsim_model::{
     Context, Distribution, Event, Header, Impossible, LpId, Model, Output, Packed, Portable, Segment, Time,
 };
@@ -219,16 +219,12 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
             // A histogram's count, sum, least and greatest value, and bins.
             let histogram = postcard::to_stdvec(&(count, 0_u128, 0_u64, 0_u64, vec![count])).unwrap();
             output.statistics = postcard::from_bytes(&histogram).unwrap();
-            let contents =
-                (vec![Counters::new(0, LpId(lp), Neighbours::default())], Vec::<u8>::new(), Some(output));
-            Shard {
-                lps: lp..lp + 1,
-                totals: Default::default(),
-                bytes: lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&contents).unwrap()),
-            }
+            let bytes = postcard::to_stdvec(&(Vec::<u8>::new(), Some(output))).unwrap();
+            Shard { lps: lp..lp, totals: Default::default(), bytes }
         };
         let plan = Partition::new(&Pair.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
-        let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
+        let mut checkpoint = sequential::Sequential::new(&Pair).cut(Time(1));
+        checkpoint.shards.extend([shard(0), shard(0)]);
         let pool = Pool::new(&Pair.layout(), &plan, Grid::new(1), &Options::default(), checkpoint.time);
         let mut worker = Worker::new(&Pair, &pool, 0, Some(checkpoint));
         let mut steps = std::iter::repeat_with(|| worker.step(&mut NoPeers, false));

@@ -18,7 +18,7 @@
 //! | running them | `safe` with its `quantum`, and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
-//! | committing and saving | `fossil` and `shard` |
+//! | committing and saving | `fossil`, and `shard` with its `packing` |
 //! | splitting and merging blocks | `recut` |
 
 pub(crate) mod calendar;
@@ -30,6 +30,7 @@ mod history;
 mod lineup;
 mod long_window;
 mod lp;
+mod packing;
 mod page;
 mod quantum;
 mod quantum_room;

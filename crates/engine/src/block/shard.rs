@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::kernel::{Envelope, Key, snapshot};
 use warpsim_model::{Event, LpId, Model, Output, Time};
 
-use super::{Lp, Turn};
+use super::{Lp, Turn, packing};
 use crate::execution::Process;
 use crate::panics::{attempt, hook};
 use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
@@ -29,7 +29,7 @@ pub struct Shard {
     pub lps: Range<u32>,
     /// The totals of its part of the ledger. Those of a whole checkpoint add up to the run's so far.
     pub totals: Totals,
-    /// The rest, which only a worker can read. The worker compresses it, while it is still in its cache.
+    /// The rest, which only a worker can read.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -39,8 +39,12 @@ pub struct Shard {
 #[error("the checkpoint is damaged or incomplete at LP {0}")]
 pub struct Damaged(pub(crate) u32);
 
-/// What a shard's bytes hold. The pending events are [batches](wire), which take half the room that serde would.
-type Contents<'b, M> = (Vec<Process<M>>, &'b [u8], Option<Output<<M as Model>::Statistics>>);
+/// What a shard's bytes begin with. The pending events are [batches](wire), which take half the room that serde would.
+type Head<'b, M> = (&'b [u8], Option<Output<<M as Model>::Statistics>>);
+
+/// Its LPs follow in *runs*: how many they are, and their snapshots, [packed](packing). A run ends once it has this many bytes, so
+/// that it stays in the cache, and a block that has only a part of the shard can pass over the rest.
+const RUN: usize = 256 << 10;
 
 /// What a shard holds.
 pub(crate) struct OpenShard<M: Model> {
@@ -57,25 +61,14 @@ impl Shard {
 
     /// What it adds to the partial result of its checkpoint, which was taken at `time`.
     pub fn partial_ledger<M: Model>(&self, model: &M, time: Time) -> Result<Ledger<M::Statistics>, Damaged> {
-        let plain = decompress(&self.bytes).ok_or(Damaged(self.lps.start))?;
-        let mut rest = &plain[..];
+        let damaged = || Damaged(self.lps.start);
+        let ((_, output), runs) = self.split::<M>().ok_or_else(damaged)?;
         let mut ledger = Ledger { totals: self.totals, ..Ledger::default() };
         // One LP at a time takes no memory but that of the last, so threads do not wait for each other's allocations.
-        for id in self.lps.clone().take(self.take(&mut rest)?) {
-            let lp: Process<M> = self.take(&mut rest)?;
-            ledger.finish_early(model, std::iter::once((id, &lp.state)), time);
-        }
-        let (_, output): (&[u8], Option<Output<M::Statistics>>) = self.take(&mut rest)?;
+        let finish = |id, lp: Process<M>| ledger.finish_early(model, std::iter::once((id, &lp.state)), time);
+        self.read_lps(runs, &self.lps, finish).ok_or_else(damaged)?;
         ledger.output.merge(output.unwrap_or_default());
         Ok(ledger)
-    }
-
-    /// Takes the next part of its [`Contents`] off the `rest` of them.
-    fn take<'b, T: Deserialize<'b>>(&self, rest: &mut &'b [u8]) -> Result<T, Damaged> {
-        let (part, after) =
-            attempt(|| postcard::take_from_bytes(rest).ok()).ok_or(Damaged(self.lps.start))?;
-        *rest = after;
-        Ok(part)
     }
 
     /// The shard of some LPs, and the events that are pending at them.
@@ -84,35 +77,84 @@ impl Shard {
         processes: impl Iterator<Item = &'a Process<M>>,
         pending: Vec<Envelope<M::Event>>,
     ) -> Self {
-        let (processes, mut bytes) = (Vec::from_iter(processes), Vec::new());
+        let mut processes = processes.peekable();
+        let (mut bytes, mut plain, mut ends, mut packed) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         hook("a state's or an event's `Serialize`", || {
-            wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
+            wire::append(&(Bytes::new(&encode(pending)), None::<()>), &mut bytes);
+            while let Some(process) = processes.next() {
+                snapshot::take(process, &mut plain).expect("states must be serialisable");
+                ends.push(plain.len());
+                if plain.len() >= RUN || processes.peek().is_none() {
+                    packing::pack(&mut plain, &ends, &mut packed);
+                    wire::append(&(ends.len(), Bytes::new(&packed)), &mut bytes);
+                    plain.clear();
+                    ends.clear();
+                    packed.clear();
+                }
+            }
         });
-        Self { lps, totals: Totals::default(), bytes: compress(&bytes) }
-    }
-
-    /// Reads a shard of the checkpoint at `time`.
-    pub(crate) fn open<M: Model>(&self, time: Time) -> Result<OpenShard<M>, Damaged> {
-        let read = || {
-            let plain = decompress(&self.bytes)?;
-            let (processes, pending, output): Contents<M> = postcard::from_bytes(&plain).ok()?;
-            let pending = decode(pending)?;
-            let belongs =
-                |envelope: &Envelope<_>| self.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
-            let is_whole = self.lps.start <= self.lps.end
-                && processes.len() == self.lps.len()
-                && pending.iter().all(belongs);
-            let ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
-            is_whole.then_some(OpenShard { processes, pending, ledger })
-        };
-        attempt(read).ok_or(Damaged(self.lps.start))
+        bytes.shrink_to_fit();
+        Self { lps, totals: Totals::default(), bytes }
     }
 
     /// A part of the ledger, to be loaded with the LP `beside`.
     pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
-        let (none, mut bytes): (&[()], _) = (&[], Vec::new());
-        wire::append(&(none, none, Some(&ledger.output)), &mut bytes);
-        Self { lps: beside..beside, totals: ledger.totals, bytes: compress(&bytes) }
+        let mut bytes = Vec::new();
+        wire::append(&(Bytes::new(&[]), Some(&ledger.output)), &mut bytes);
+        Self { lps: beside..beside, totals: ledger.totals, bytes }
+    }
+
+    /// Reads a shard of the checkpoint at `time`.
+    pub(crate) fn open<M: Model>(&self, time: Time) -> Result<OpenShard<M>, Damaged> {
+        let mut processes = Vec::new();
+        let rest = self.open_part(time, &self.lps, |_, process| processes.push(process));
+        rest.map(|rest| OpenShard { processes, ..rest }).ok_or(Damaged(self.lps.start))
+    }
+
+    /// Likewise, but only the `wanted` LPs are read, and handed over one by one.
+    fn open_part<M: Model>(
+        &self,
+        time: Time,
+        wanted: &Range<u32>,
+        take: impl FnMut(u32, Process<M>),
+    ) -> Option<OpenShard<M>> {
+        let ((pending, output), runs) = self.split::<M>()?;
+        self.read_lps(runs, wanted, take)?;
+        let pending = attempt(|| decode(pending))?;
+        let belongs =
+            |envelope: &Envelope<_>| self.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
+        let ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
+        pending.iter().all(belongs).then_some(OpenShard { processes: Vec::new(), pending, ledger })
+    }
+
+    fn split<M: Model>(&self) -> Option<(Head<'_, M>, &[u8])> {
+        attempt(|| postcard::take_from_bytes(&self.bytes).ok())
+    }
+
+    /// It fails unless the `runs` have as many LPs as the shard.
+    fn read_lps<M: Model>(
+        &self,
+        mut runs: &[u8],
+        wanted: &Range<u32>,
+        mut take: impl FnMut(u32, Process<M>),
+    ) -> Option<()> {
+        let (mut next, mut plain) = (self.lps.start, Vec::new());
+        while !runs.is_empty() {
+            let ((count, packed), rest): ((u32, &[u8]), _) = postcard::take_from_bytes(runs).ok()?;
+            let ids = next..next.checked_add(count).filter(|&end| end <= self.lps.end)?;
+            (next, runs) = (ids.end, rest);
+            if ids.start < wanted.end && wanted.start < ids.end {
+                packing::unpack(packed, &mut plain)?;
+                let mut rest = &plain[..];
+                for id in ids {
+                    let process = attempt(|| snapshot::restore_next(&mut rest).ok())?;
+                    if wanted.contains(&id) {
+                        take(id, process);
+                    }
+                }
+            }
+        }
+        (next == self.lps.end).then_some(())
     }
 }
 
@@ -146,9 +188,8 @@ impl<M: Model> Turn<'_, M> {
 
     fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
         let mine = self.block.ids.clone();
-        let OpenShard { processes, mut pending, ledger } = shard.open::<M>(time).ok()?;
-        let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
-        self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
+        let OpenShard { mut pending, ledger, .. } =
+            shard.open_part::<M>(time, &mine, |_, process| self.block.lps.push(Lp::new(process)))?;
         pending.retain(|envelope| mine.contains(&envelope.to.0));
         let real = pending.iter().filter(|envelope| !envelope.event.is_maintenance());
         self.worker.last_real = real.map(|envelope| envelope.key).fold(self.worker.last_real, Key::max);
@@ -158,19 +199,6 @@ impl<M: Model> Turn<'_, M> {
         }
         Some(())
     }
-}
-
-fn compress(plain: &[u8]) -> Vec<u8> {
-    let mut bytes = lz4_flex::block::compress_prepend_size(plain);
-    bytes.shrink_to_fit();
-    bytes
-}
-
-fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
-    /// LZ4 can do no better, so a greater stated size is false.
-    const BEST_RATIO: usize = 255;
-    let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).ok()?;
-    (size <= compressed.len() * BEST_RATIO).then(|| lz4_flex::block::decompress(compressed, size).ok())?
 }
 
 /// Events that follow each other on a link differ least, so they are put in that order.

@@ -1,6 +1,6 @@
-//! For engines: the copies of an LP's state that rollbacks go back to.
+//! For engines: the copies of an LP's state that rollbacks go back to, and that checkpoints hold.
 //!
-//! A snapshot never leaves its machine, so it is made for speed. Numbers have a fixed width, and a list that the
+//! Only the build that has taken a snapshot reads it, so it is made for speed. Numbers have a fixed width, and a list that the
 //! model marks with [`in_bulk`] is copied as it lies in memory.
 
 mod error;
@@ -29,9 +29,17 @@ pub fn take(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
 
 /// The state of which `bytes` begin with a snapshot.
 #[inline]
-pub fn restore<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    let _scope = Scope::enter();
-    T::deserialize(&mut Reader(bytes))
+pub fn restore<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Error> {
+    restore_next(&mut bytes)
+}
+
+/// Likewise, and takes that snapshot off the `bytes`.
+#[inline]
+pub fn restore_next<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Error> {
+    let (_scope, mut reader) = (Scope::enter(), Reader(bytes));
+    let state = T::deserialize(&mut reader);
+    *bytes = reader.0;
+    state
 }
 
 /// Sets [`IS_SNAPSHOT`] until it is dropped, also by a panic.
@@ -53,7 +61,7 @@ impl Drop for Scope {
 }
 
 /// For speed only: `#[serde(with = "warpsim_model::in_bulk")]` on a `Vec` in an LP's state has snapshots take it by
-/// one copy of memory, and not field by field. Checkpoints hold it as they would anyway.
+/// one copy of memory, and not field by field.
 ///
 /// Its items must be plain data with no padding, which they show by deriving `zerocopy`'s `IntoBytes`,
 /// `TryFromBytes` and `Immutable`.
@@ -150,8 +158,8 @@ mod tests {
         bytes.push(0);
         assert_eq!(restore::<Timers>(&bytes).unwrap(), timers);
 
-        let checkpoint = postcard::to_stdvec(&timers).unwrap();
-        assert_eq!(checkpoint, postcard::to_stdvec(&(times, 7_u8)).unwrap());
-        assert_eq!(postcard::from_bytes::<Timers>(&checkpoint).unwrap(), timers);
+        let elsewhere = postcard::to_stdvec(&timers).unwrap();
+        assert_eq!(elsewhere, postcard::to_stdvec(&(times, 7_u8)).unwrap());
+        assert_eq!(postcard::from_bytes::<Timers>(&elsewhere).unwrap(), timers);
     }
 }

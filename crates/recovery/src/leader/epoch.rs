@@ -416,6 +416,7 @@ impl Epoch {
         let is_busy = self.requested.is_some_and(is_pending) || cx.me.storing.is_some() || is_about_to_commit;
         if !self.may_stop_here(cx) && is_due && !is_busy && self.recording == self.recorded {
             self.requested = Some(cx.now);
+            tracing::info!(?interval, cost = ?self.measured_cost(), "asking for a checkpoint");
             self.slowdown.begin();
             cx.out.act(Action::Checkpoint);
         }

@@ -4,7 +4,7 @@ use super::{LEAST_DISTANCE, LINE, line_at, line_before};
 
 /// Records of up to this size are searched for, by so many of a line's bytes.
 const REACH: usize = 512;
-const SAMPLES: usize = 40;
+const SAMPLES: usize = 32;
 
 /// Keeps a distance while it does about as well as it did at first, and then tries others.
 pub(super) struct Search<'a> {
@@ -63,10 +63,13 @@ fn count_differences(plain: &[u8], place: usize, distance: usize) -> u32 {
 #[inline(always)]
 fn likeliest(plain: &[u8], place: usize) -> usize {
     let mut matches = [0_u8; REACH];
-    for sample in (0..SAMPLES).map(|count| place + LINE - 1 - 5 * count) {
-        let (own, earlier) = (plain[sample], &plain[sample - REACH..][..REACH]);
-        for byte in 0..REACH {
-            matches[byte] += u8::from(earlier[byte] == own);
+    // A line's worth of counts fits in the registers.
+    for (part, matches) in matches.as_chunks_mut::<LINE>().0.iter_mut().enumerate() {
+        for sample in (0..SAMPLES).map(|count| place + LINE - 1 - 7 * count) {
+            let (own, earlier) = (plain[sample], line_at(plain, sample - REACH + part * LINE));
+            for byte in 0..LINE {
+                matches[byte] += u8::from(earlier[byte] == own);
+            }
         }
     }
     matches[REACH + 1 - LEAST_DISTANCE..].fill(0);

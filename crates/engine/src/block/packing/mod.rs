@@ -118,7 +118,8 @@ impl Loop for Unpacking<'_, '_> {
             plain.extend_from_slice(&[0; LINE]);
             let (lines, mut next) = (&mut plain[place - distance..], HEADER + summary.count_ones() as usize);
             for (part, mask) in masks.into_iter().enumerate() {
-                let own = difference(&sieve.spread(at(window, next), u32::from_le(mask)), at(lines, part * WIDTH));
+                let own =
+                    difference(&sieve.spread(at(window, next), u32::from_le(mask)), at(lines, part * WIDTH));
                 *at_mut(lines, distance + part * WIDTH) = own;
                 next += mask.count_ones() as usize;
             }
@@ -158,7 +159,9 @@ mod tests {
     fn records_that_are_alike_take_little_room_if_they_are_short_or_their_ends_are_known() {
         for (size, are_ends_known) in [(20, false), (47, false), (333, false), (5000, true)] {
             let (mut plain, mut packed) = (specimen(size, 200_000 / size, 0), Vec::new());
-            let ends = Vec::from_iter((size as usize..=plain.len()).step_by(size as usize).filter(|_| are_ends_known));
+            let ends = Vec::from_iter(
+                (size as usize..=plain.len()).step_by(size as usize).filter(|_| are_ends_known),
+            );
             pack(&mut plain, &ends, &mut packed);
             assert!(packed.len() < plain.len() / 4, "{size}: {}", packed.len());
         }
@@ -169,7 +172,11 @@ mod tests {
         let (mut plain, mut packed) = (specimen(1, 0, LINE as u64), Vec::new());
         pack(&mut plain, &[], &mut packed);
         assert!((1..packed.len()).all(|length| unpack(&packed[..length], &mut plain).is_none()));
-        let mut with = |distance: u16| unpack(&[&packed[..], &distance.to_le_bytes(), &[0; 4]].concat(), &mut plain);
-        assert_eq!([0, 31, 32, 256, 257].map(|distance| with(distance).is_some()), [true, false, true, true, false]);
+        let mut with =
+            |distance: u16| unpack(&[&packed[..], &distance.to_le_bytes(), &[0; 4]].concat(), &mut plain);
+        assert_eq!(
+            [0, 31, 32, 256, 257].map(|distance| with(distance).is_some()),
+            [true, false, true, true, false]
+        );
     }
 }

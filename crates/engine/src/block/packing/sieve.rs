@@ -1,7 +1,5 @@
-//! Dropping the zeroes from a few bytes, and putting them back. Some processors have an instruction for each.
+//! Dropping the zeroes from a few bytes, and putting them back.
 #![allow(unsafe_code)]
-
-use warpsim_model::kernel::with_avx2;
 
 pub(super) const WIDTH: usize = 32;
 pub(super) type Bytes = [u8; WIDTH];
@@ -26,10 +24,7 @@ pub(super) fn run(work: impl Loop) {
     if let Some(instructions) = x86::Instructions::find() {
         return instructions.run(work);
     }
-    with_avx2(
-        #[inline(always)]
-        || work.run(ByteByByte),
-    );
+    work.run(ByteByByte);
 }
 
 #[derive(Clone, Copy)]
@@ -59,50 +54,89 @@ impl Sieve for ByteByByte {
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use std::arch::x86_64::{_mm256_maskz_compress_epi8, _mm256_maskz_expand_epi8, _mm256_test_epi8_mask};
+    use std::arch::x86_64::{
+        _mm256_cmpeq_epi8, _mm256_movemask_epi8, _mm256_setzero_si256, _mm256_shuffle_epi8,
+    };
 
     use zerocopy::transmute;
 
     use super::{Bytes, Loop, Sieve};
 
-    /// Proof that the processor has the features that [`Self::run`] enables.
+    /// For each mask of eight bytes, the places that sifted bytes come from, and those that spread ones do. A place whose top bit is
+    /// set gives zero.
+    const SHUFFLES: [[u64; 256]; 2] = {
+        let (mut shuffles, mut mask) = ([[0; 256]; 2], 0);
+        while mask < 256 {
+            let (mut sifting, mut spreading, mut place, mut count) = ([0x80; 8], [0x80; 8], 0, 0);
+            while place < 8 {
+                if mask >> place & 1 == 1 {
+                    (sifting[count], spreading[place], count) = (place as u8, count as u8, count + 1);
+                }
+                place += 1;
+            }
+            (shuffles[0][mask], shuffles[1][mask]) =
+                (u64::from_le_bytes(sifting), u64::from_le_bytes(spreading));
+            mask += 1;
+        }
+        shuffles
+    };
+
+    /// Proof that the processor has AVX2.
     #[derive(Clone, Copy)]
     pub struct Instructions(());
 
     impl Instructions {
         pub fn find() -> Option<Self> {
-            let has_all = is_x86_feature_detected!("avx512vbmi2")
-                && is_x86_feature_detected!("avx512vl")
-                && is_x86_feature_detected!("popcnt");
-            has_all.then_some(Self(()))
+            (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")).then_some(Self(()))
         }
 
         pub fn run(self, work: impl Loop) {
-            #[target_feature(enable = "avx512vbmi2,avx512vl,popcnt")]
+            #[target_feature(enable = "avx2,popcnt")]
             fn with_instructions(instructions: Instructions, work: impl Loop) {
                 work.run(instructions);
             }
             // SAFETY: `self` proves that the processor has them.
             unsafe { with_instructions(self, work) }
         }
+
+        /// Shuffles each eight bytes by their part of the mask.
+        #[inline(always)]
+        fn shuffle(self, words: [[u8; 8]; 4], shuffles: &[u64; 256], mask: u32) -> [[u8; 8]; 4] {
+            const SECOND_WORD: u64 = 0x0808_0808_0808_0808;
+            let of = |word: u32| shuffles[usize::from((mask >> (8 * word)) as u8)];
+            let (words, places) =
+                (transmute!(words), transmute!([of(0), of(1) | SECOND_WORD, of(2), of(3) | SECOND_WORD]));
+            // SAFETY: as above.
+            transmute!(unsafe { _mm256_shuffle_epi8(words, places) })
+        }
+    }
+
+    /// Where the bytes that are kept of each eight begin.
+    #[inline(always)]
+    fn start(mask: u32, word: usize) -> usize {
+        (mask & !(u32::MAX << (8 * word))).count_ones() as usize
     }
 
     impl Sieve for Instructions {
         #[inline(always)]
         fn sift(self, bytes: &Bytes, kept: &mut Bytes) -> u32 {
-            let bytes = transmute!(*bytes);
+            let vector = transmute!(*bytes);
             // SAFETY: as above.
-            let mask = unsafe { _mm256_test_epi8_mask(bytes, bytes) };
-            // SAFETY: as above.
-            *kept = transmute!(unsafe { _mm256_maskz_compress_epi8(mask, bytes) });
+            let mask =
+                !unsafe { _mm256_movemask_epi8(_mm256_cmpeq_epi8(vector, _mm256_setzero_si256())) } as u32;
+            for (word, sifted) in self.shuffle(transmute!(*bytes), &SHUFFLES[0], mask).iter().enumerate() {
+                kept[start(mask, word)..][..8].copy_from_slice(sifted);
+            }
             mask
         }
 
         #[inline(always)]
         fn spread(self, kept: &Bytes, mask: u32) -> Bytes {
-            let kept = transmute!(*kept);
-            // SAFETY: as above.
-            transmute!(unsafe { _mm256_maskz_expand_epi8(mask, kept) })
+            let mut words = [[0; 8]; 4];
+            for (word, bytes) in words.iter_mut().enumerate() {
+                bytes.copy_from_slice(&kept[start(mask, word)..][..8]);
+            }
+            transmute!(self.shuffle(words, &SHUFFLES[1], mask))
         }
     }
 }
