@@ -242,8 +242,11 @@ impl Host {
         if let Status::Announcement(Announcement::Notice(text)) = &mut status {
             *text = held::named(text);
         }
-        if let Status::Announcement(announcement) = &status {
-            tracing::info!("{announcement:?}");
+        match &status {
+            // Each of a thousand hosts would list all the others' processes.
+            Status::Announcement(Announcement::Started { leader, .. }) => tracing::info!(?leader, "Started"),
+            Status::Announcement(announcement) => tracing::info!("{announcement:?}"),
+            _ => {}
         }
         // If nobody listens, the run goes on all the same.
         _ = self.status_events.send((StatusEvent { source, status }, deadline));

@@ -141,8 +141,8 @@ impl Lease {
         let mut others = self.granted.iter().filter(|(holder, _)| Some(**holder) != leader);
         config.needs_leases()
             && config.needs_majority()
-            && plan.may_have_outsiders(config)
             && (!self.has_seen_commit && may_print(timeouts::LONGEST_LEASE + self.round_trip)
                 || others.any(|(_, &end)| may_print(end)))
+            && plan.may_have_outsiders(config)
     }
 }

@@ -36,6 +36,7 @@ mod roster;
 mod shutdown;
 mod sickness;
 mod silence;
+mod succession;
 pub mod timeouts;
 
 pub use announcement::{Announcement, Ending, Move, Pids};

@@ -19,7 +19,9 @@ use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
 use crate::sickness::reach::Candidate;
 use crate::silence::SilenceDetector;
-use crate::{Action, Config, Ending, HostId, Input, Message, Plan, ProcessorTimes, Roster, timeouts};
+use crate::{
+    Action, Config, Ending, HostId, Input, Message, Plan, ProcessorTimes, Roster, succession, timeouts,
+};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -59,8 +61,8 @@ pub struct Node {
 }
 
 enum Role {
-    /// It has heard no leader since this time.
-    Waiting(Duration),
+    /// It has heard no leader since this time, and so many hosts have their [turns](succession) before it.
+    Waiting(Duration, u32),
     /// With what it last told that leader.
     Following(HostId, Option<Box<(Activity, Knowledge)>>),
     /// With what it last told its followers.
@@ -69,6 +71,13 @@ enum Role {
     Fetching(HostId),
     Finished(Shutdown),
     Exited,
+}
+
+impl Role {
+    fn waiting(now: Duration, participant: &Participant, config: &Config) -> Self {
+        let order = succession::order(config, &participant.evictions);
+        Self::Waiting(now, order.into_iter().take_while(|&host| host != config.me).count() as u32)
+    }
 }
 
 impl Node {
@@ -89,7 +98,8 @@ impl Node {
             .then_some((HostId(0), Candidate::default()))
             .into_iter()
             .collect();
-        let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
+        let (role, last_messages, sources_tried) =
+            (Role::waiting(now, &participant, &config), BTreeMap::new(), BTreeSet::new());
         Self {
             used: config.processor_times.clone(),
             machines: config.machine_id.map(|id| (id, config.me)).into_iter().collect(),
@@ -176,13 +186,16 @@ impl Node {
         self.participant.crowding.with_leader()
     }
 
-    /// For how long it needs no tick, if that is longer than usual. A follower has nothing to do until a heartbeat is due.
+    /// For how long it needs no tick, if that is longer than usual. A host that does not lead has nothing to do until a heartbeat is due, or its turn.
     pub fn may_sleep(&mut self) -> Option<Duration> {
         let due = match &self.role {
             Role::Following(leader, _) => {
                 let heard = self.leaders.get(leader).map_or(Duration::ZERO, |its| its.heard);
                 let due = self.next_heartbeat.min(heard + self.participant.suspicion(&self.config));
                 self.silence.next_due().map_or(due, |next| next.min(due))
+            }
+            &Role::Waiting(since, ahead) if self.config.is_voter(self.config.me) => {
+                self.next_heartbeat.min(since + self.succession_wait(ahead))
             }
             _ => self.now + timeouts::TICK * self.participant.crowding.own(),
         };
@@ -222,7 +235,8 @@ impl Node {
             }
             (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
             (Input::FetchFailed, Role::Fetching(..)) => {
-                (self.last_standings, self.role) = (Vec::new(), Role::Waiting(self.now))
+                (self.last_standings, self.role) =
+                    (Vec::new(), Role::waiting(self.now, &self.participant, &self.config))
             }
             (
                 input @ (Input::StoreListed(..) | Input::StoreMarked(..) | Input::Proposed(..)),
@@ -274,7 +288,7 @@ impl Node {
             Role::Fetching(source) if is_beat && !self.participant.has_hung_disk() => {
                 self.out.send(*source, Body::Fetching)
             }
-            Role::Waiting(since)
+            Role::Waiting(since, _)
                 if !self.config.is_voter(self.config.me) && self.now - *since >= timeouts::GIVE_UP =>
             {
                 self.finish(Ending::Failed(format!(
@@ -283,7 +297,7 @@ impl Node {
                 )))
             }
             // No leader calls a host that is not listed, until it has heard of it.
-            Role::Waiting(_) if !self.config.is_voter(self.config.me) && is_beat => {
+            Role::Waiting(..) if !self.config.is_voter(self.config.me) && is_beat => {
                 self.config.hosts().for_each(|host| self.out.send(host, Body::Heard))
             }
             Role::Finished(shutdown) if is_beat => shutdown.repeat(&mut self.out),
@@ -434,10 +448,12 @@ impl Node {
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
         self.participant.term = self.participant.term.max(orders.claim.term.map_or(0, |term| term.number));
+        let is_new = !self.leaders.contains_key(&from);
         self.leaders.entry(from).or_default().note(self.now, heartbeat);
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
+            leading.0.to_tell.extend(leading.0.calls.call(from).then_some(from));
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
             self.config.size = heartbeat.size;
@@ -450,6 +466,10 @@ impl Node {
             }
         } else {
             self.out.send(from, Body::Heard);
+            // If its own leader has died, the next message to that shows it.
+            if is_new && let Role::Following(leader, _) = self.role {
+                self.out.send(leader, Body::Signal(Signal::Alive));
+            }
         }
         if orders.penalty.is_some() && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
@@ -486,16 +506,16 @@ impl Node {
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,
             (_, Some((_, Reverse(best)))) => Role::Following(best, None),
-            (Role::Waiting(since), None)
-                if !self.config.is_voter(me) || now - *since < self.succession_wait() =>
+            (&Role::Waiting(since, ahead), None)
+                if !self.config.is_voter(me) || now - since < self.succession_wait(ahead) =>
             {
                 return;
             }
-            (Role::Waiting(_), None) => {
+            (Role::Waiting(..), None) => {
                 let mut cx = Context { now, me: &self.participant, config: &self.config, out: &mut self.out };
                 Role::Leading(Box::new((Leader::new(&mut cx), Orders::default())))
             }
-            (_, None) => Role::Waiting(now),
+            (_, None) => Role::waiting(now, &self.participant, &self.config),
         };
         tracing::info!(leader = ?best.map(|(_, Reverse(host))| host), leads = matches!(self.role, Role::Leading(_)), "new leader");
         self.participant.stand_down(&self.config, &mut self.out);
@@ -504,20 +524,14 @@ impl Node {
         self.next_heartbeat = now;
     }
 
-    /// Hosts take turns to lead: the first of each rack, then the second of each, and those that have offended last.
-    fn succession_wait(&self) -> Duration {
-        let (Config { me, locations, .. }, mut seen) = (&self.config, BTreeMap::new());
-        let mut order = Vec::from_iter(self.config.hosts().map(|host| {
-            let before = seen.entry(locations[&host].rack).and_modify(|count| *count += 1).or_insert(0);
-            (self.participant.evictions.leadership_penalty(host), *before, host)
-        }));
-        order.sort();
+    /// How long this host waits for others to lead, if so many have their turns before it.
+    fn succession_wait(&self, ahead: u32) -> Duration {
         // The others may not have heard that this host has resigned, and must have time to miss it.
-        let has_penalty = self.participant.evictions.contains(*me);
+        let has_penalty = self.participant.evictions.contains(self.config.me);
         // Any host that the launcher hears is a better leader.
         let is_unheard = self.config.is_launched
             && self.participant.login.is_lost(self.now, self.config.size, self.crowding());
-        timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
+        timeouts::SUCCESSION * ahead
             + self.participant.suspicion(&self.config) * (2 * u32::from(has_penalty) + u32::from(is_unheard))
     }
 
@@ -542,9 +556,11 @@ impl Node {
             }
             let is_news = std::mem::replace(sent, orders) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
-            let asking = std::mem::take(&mut leader.lease_requests);
+            let asking = std::mem::take(&mut leader.to_tell);
             let is_due = |host: &HostId| {
-                is_beat || is_news && leader.followers.contains_key(host) || asking.contains(host)
+                is_beat && leader.calls.is_called(*host)
+                    || is_news && leader.followers.contains_key(host)
+                    || asking.contains(host)
             };
             let unlisted = leader.answers.hosts().filter(|&host| !config.is_voter(host));
             for host in config.hosts().chain(unlisted).filter(|host| *host != config.me).filter(is_due) {
@@ -554,7 +570,7 @@ impl Node {
             if let Err(ending) = step {
                 return self.finish(ending);
             } else if leader.has_resigned(config) {
-                return self.role = Role::Waiting(*now);
+                return self.role = Role::waiting(*now, participant, config);
             } else if !is_news
                 && (participant.status(*now, config).activity, participant.voter.knowledge.synced) == told
             {

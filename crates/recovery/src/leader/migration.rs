@@ -30,7 +30,8 @@ impl Epoch {
         cx: &mut Context,
     ) -> Option<Arc<Sharing>> {
         let measured = self.measurements(followers);
-        let slow = self.slow_hosts.find(&measured).filter(|(host, _)| !evictions.contains(*host));
+        let crowded = measured.iter().filter(|(host, _)| cx.me.crowding.of(*host) > 1).count();
+        let slow = self.slow_hosts.find(&measured, crowded).filter(|(host, _)| !evictions.contains(*host));
         let (checkpoint_wait, sharing) =
             if let Some((host, why)) = slow.filter(|_| evictions.has_room(measured.len())) {
                 cx.out.announce(evictions.evict((host, followers[&host].incarnation), why, cx.out.age));

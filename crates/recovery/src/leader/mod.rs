@@ -35,11 +35,13 @@ use crate::sickness::failure_policy::FailurePolicy;
 use crate::sickness::lapses::Lapses;
 use crate::sickness::reach::Answers;
 use crate::sickness::suspects::Suspects;
+use crate::succession::{self, Calls};
 use crate::{Action, Config, Ending, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
     pub answers: Answers,
+    pub calls: Calls,
     pub evictions: Evictions,
     suspects: Suspects,
     is_experienced: bool,
@@ -49,8 +51,8 @@ pub(crate) struct Leader {
     authority: Session,
     /// That of its last epoch which could print lines.
     term: Option<Term>,
-    /// The followers that have asked for a lease since the last heartbeat, or have new copies to make.
-    pub lease_requests: BTreeSet<HostId>,
+    /// The hosts that are to have a heartbeat at once: they ask for a lease, have new copies to make, or have not been called yet.
+    pub to_tell: BTreeSet<HostId>,
     /// Those that it has been waiting for, and that are to be [probed](crate::silence).
     pub overdue: Vec<HostId>,
     policy: FailurePolicy,
@@ -71,7 +73,8 @@ enum Phase {
 
 impl Leader {
     pub fn new(cx: &mut Context) -> Self {
-        let mut evictions = cx.me.evictions.clone();
+        let (mut evictions, order) =
+            (cx.me.evictions.clone(), succession::order(cx.config, &cx.me.evictions));
         evictions.forgive(cx.config.me);
         let mut sharing = cx.me.plan.as_ref().map(|plan| plan.sharing.clone());
         if let Some(sharing) = sharing.as_mut().filter(|_| cx.me.orders.most_working.is_some()) {
@@ -80,6 +83,7 @@ impl Leader {
         Self {
             followers: Followers::new(),
             answers: Answers::default(),
+            calls: Calls::new(order, cx.config.me, cx.now + cx.me.suspicion(cx.config)),
             evictions,
             suspects: Suspects::default(),
             is_experienced: cx.me.plan.is_some(),
@@ -88,7 +92,7 @@ impl Leader {
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             authority: Session::new(cx),
             term: None,
-            lease_requests: BTreeSet::new(),
+            to_tell: BTreeSet::new(),
             overdue: Vec::new(),
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.orders.failure_counts.clone()),
@@ -142,6 +146,7 @@ impl Leader {
         config: &Config,
     ) -> bool {
         self.answers.note(now, host);
+        self.calls.call(host);
         let known = self.followers.remove(&host).filter(|follower| follower.incarnation == incarnation);
         self.lapses.note(now, (host, incarnation), status.interruptions, known.is_none(), config);
         let (mut is_due, arrived) = (known.is_none(), known.as_ref().map_or(now, |known| known.arrived));
@@ -151,7 +156,7 @@ impl Leader {
             _ => 0,
         };
         if known.as_ref().is_some_and(|known| requests(&known.status) < requests(&status)) {
-            self.lease_requests.insert(host);
+            self.to_tell.insert(host);
         }
         let mut report = Assembly::default();
         if let Activity::Listed(_, part, _) = &status.activity {
@@ -201,6 +206,7 @@ impl Leader {
         let suspicion = cx.me.suspicion(cx.config);
         self.followers.retain(|&host, its| !cx.me.is_silent(host, cx.now, its.heard, suspicion));
         self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));
+        self.to_tell.extend(self.calls.next(cx.now, self.answers.count() - 1, self.followers.len() - 1));
         self.leave_out_hung_disks(cx);
         // A review takes time for each host, so it is not made at every message.
         let is_review = cx.now >= self.next_review;

@@ -26,7 +26,7 @@ impl Leader {
         if attendance.is_ok() {
             match epoch.keeper.advance((&epoch.plan, &epoch.attendance), &self.followers, &self.evictions, cx)
             {
-                Ok(hosts) => self.lease_requests.extend(hosts),
+                Ok(hosts) => self.to_tell.extend(hosts),
                 Err(RowsAreGone) => {
                     cx.out.notice("recovering, since the hosts that had some stored rows are gone".into());
                     self.change_view(false, cx);

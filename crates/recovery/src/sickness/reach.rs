@@ -30,6 +30,10 @@ impl Answers {
         self.heard.contains_key(&host)
     }
 
+    pub fn count(&self) -> usize {
+        self.heard.len()
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.heard.keys().copied()
     }

@@ -27,10 +27,14 @@ impl SlowHostDetector {
         self.late = lateness(measured).into_iter().map(|(host, _)| (host, count(host))).collect();
     }
 
-    /// Returns a slow host, and what is wrong with it.
-    pub fn find(&self, measured: &[(HostId, &Measurements)]) -> Option<(HostId, &'static str)> {
+    /// Returns a slow host, and what is wrong with it. Lack of cores singles none out if many are `crowded`.
+    pub fn find(
+        &self,
+        measured: &[(HostId, &Measurements)],
+        crowded: usize,
+    ) -> Option<(HostId, &'static str)> {
         let starved = Vec::from_iter(measured.iter().filter_map(|(host, its)| Some((its.starved?, *host))));
-        let is_exception = measured.len() > 1 && starved.len() <= max_outliers(measured.len());
+        let is_exception = measured.len() > 1 && starved.len().max(crowded) <= max_outliers(measured.len());
         if let Some((_, host)) =
             starved.into_iter().max().filter(|(lost, _)| is_exception && *lost >= STARVATION_LIMIT)
         {
@@ -105,7 +109,9 @@ mod tests {
             Measurements { file_bytes, copy_times, ..Measurements::default() }
         };
         let all = Vec::from_iter((0..8).map(measure));
-        SlowHostDetector::default().find(&Vec::from_iter((0..8).map(HostId).zip(&all))).map(|(host, _)| host)
+        SlowHostDetector::default()
+            .find(&Vec::from_iter((0..8).map(HostId).zip(&all)), 0)
+            .map(|(host, _)| host)
     }
 
     #[test]

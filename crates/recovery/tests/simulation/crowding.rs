@@ -1,5 +1,6 @@
 //! Hosts that are short of cores are not taken for dead ones, and the others are missed as soon as ever.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use warpsim_recovery::{HostId, Input};
@@ -12,6 +13,25 @@ use crate::{SECOND, under_way};
 pub struct Waits {
     pub protocol: Duration,
     pub messages: Duration,
+}
+
+/// The handshakes of hosts that share their cores, and so make them one after another.
+#[derive(Default)]
+pub struct Dials {
+    each: Duration,
+    last_ends: Duration,
+    open_at: BTreeMap<[HostId; 2], Duration>,
+}
+
+impl Dials {
+    /// When the link between two hosts is open.
+    pub fn open(&mut self, now: Duration, mut ends: [HostId; 2]) -> Duration {
+        ends.sort();
+        *self.open_at.entry(ends).or_insert_with(|| {
+            self.last_ends = self.last_ends.max(now) + self.each;
+            self.last_ends
+        })
+    }
 }
 
 impl World {
@@ -127,4 +147,35 @@ fn a_spare_among_many_hosts_wakes_only_for_its_heartbeats() {
     let before = ticks(&mut world);
     world.run_for(6 * SECOND);
     assert!(ticks(&mut world) - before <= 10);
+}
+
+#[test]
+fn one_of_many_crowded_hosts_calls_the_rest_when_their_leader_is_lost() {
+    const HOSTS: usize = 600;
+    for seed in 0..4 {
+        let setup =
+            Setup { starter: Starter::Hand, most_working: 40, checkpoint_every: None, ..endless(HOSTS) };
+        let mut world = World::new(seed, setup);
+        world.boot_all();
+        assert!(world.commits_within(10 * SECOND));
+        world.crowd(&Vec::from_iter(world.hosts()), Waits { protocol: SECOND / 8, messages: SECOND / 4 });
+        let (links, epochs) = (world.dials.open_at.len(), world.promises.plans.len());
+        world.dials.each = SECOND / 250;
+        match seed % 2 {
+            0 => world.crash(HostId(0)),
+            _ => world.pause(HostId(0), 1000 * SECOND),
+        }
+        assert!(world.run_until(20 * SECOND, |world| world.promises.plans.len() > epochs), "seed {seed}");
+        assert!(world.commits_within(10 * SECOND), "seed {seed}");
+        let dials = world.dials.open_at.len() - links;
+        assert!(dials < 3 * HOSTS, "seed {seed}: {dials} dials");
+    }
+}
+
+#[test]
+fn no_host_is_evicted_for_lack_of_cores_while_most_are_crowded() {
+    let mut world = under_way(endless(5));
+    world.crowd(&Vec::from_iter(world.hosts()), Waits { protocol: SECOND / 8, messages: Duration::ZERO });
+    world.machines[2].is_starved = true;
+    assert_eq!(world.epochs_in(1), 0);
 }

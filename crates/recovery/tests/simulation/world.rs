@@ -13,6 +13,7 @@ use warpsim_recovery::{
     Plan, Proposal, Roster, RunState,
 };
 
+use crate::crowding::Dials;
 use crate::launcher::Launcher;
 use crate::machine::{Disk, DiskTask, Machine, Process, Sickness};
 use crate::promises::Promises;
@@ -128,6 +129,7 @@ pub struct World {
     /// Whether rounds have so few events that one host would be quickest, and the run may act on that.
     pub has_thin_rounds: bool,
     pub checkpoint_cost: Duration,
+    pub dials: Dials,
     /// How long each of the keeper's transfers takes.
     pub copy_time: Duration,
     /// Whether each checkpoint file comes with a piece of rows.
@@ -179,6 +181,7 @@ impl World {
             hot_spot: None,
             has_thin_rounds: false,
             checkpoint_cost: Duration::ZERO,
+            dials: Dials::default(),
             copy_time: Duration::ZERO,
             has_tables: false,
             largest_message: 0,
@@ -557,7 +560,7 @@ impl World {
                     (self.largest_message, *sent) =
                         (self.largest_message.max(bytes), (sent.0 + 1, sent.1 + bytes));
                 }
-                let arrival = arrival + self.wait_to_send(host);
+                let arrival = arrival.max(self.dials.open(self.now, [host, to])) + self.wait_to_send(host);
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
             }
             Action::ListDisk(epoch) => {
