@@ -42,7 +42,7 @@ pub struct Damaged(pub(crate) u32);
 /// What a shard's bytes begin with. The pending events are [batches](wire), which take half the room that serde would.
 type Head<'b, M> = (&'b [u8], Option<Output<<M as Model>::Statistics>>);
 
-/// Its LPs follow in *runs*: how many they are, and their snapshots, [packed](packing). A run ends once it has this many bytes, so
+/// Its LPs follow in *runs*: how many they are, and their states, [packed](packing). A run ends once it has this many bytes, so
 /// that it stays in the cache, and a block that has only a part of the shard can pass over the rest.
 const RUN: usize = 256 << 10;
 
@@ -82,7 +82,7 @@ impl Shard {
         hook("a state's or an event's `Serialize`", || {
             wire::append(&(Bytes::new(&encode(pending)), None::<()>), &mut bytes);
             while let Some(process) = processes.next() {
-                snapshot::take(process, &mut plain).expect("states must be serialisable");
+                snapshot::save(process, &mut plain).expect("states must be serialisable");
                 ends.push(plain.len());
                 if plain.len() >= RUN || processes.peek().is_none() {
                     packing::pack(&mut plain, &ends, &mut packed);
@@ -147,7 +147,7 @@ impl Shard {
                 packing::unpack(packed, &mut plain)?;
                 let mut rest = &plain[..];
                 for id in ids {
-                    let process = attempt(|| snapshot::restore_next(&mut rest).ok())?;
+                    let process = attempt(|| snapshot::load(&mut rest).ok())?;
                     if wanted.contains(&id) {
                         take(id, process);
                     }

@@ -74,7 +74,7 @@ pub fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
         .map_err(|error| impossible!("its state does not come back: {error}"))
 }
 
-/// Loads an LP from the form in which states are compared, and then as a rollback or a checkpoint does.
+/// Loads an LP field by field, as a checkpoint does, and then as in a rollback.
 fn load<M: Model>(saved: &[u8]) -> Result<Process<M>, Box<dyn Error>> {
     let (lp, mut bytes): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
     snapshot::take(&lp, &mut bytes)?;

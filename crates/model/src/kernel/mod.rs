@@ -43,5 +43,5 @@ pub use crate::wires::{try_hop, wires, wires_of};
 
 /// Saving an LP's state for a rollback.
 pub mod snapshot {
-    pub use crate::snapshot::{Error, restore, restore_next, take};
+    pub use crate::snapshot::{Error, load, restore, save, take};
 }

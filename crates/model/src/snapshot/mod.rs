@@ -1,7 +1,7 @@
 //! For engines: the copies of an LP's state that rollbacks go back to, and that checkpoints hold.
 //!
-//! Only the build that has taken a snapshot reads it, so it is made for speed. Numbers have a fixed width, and a list that the
-//! model marks with [`in_bulk`] is copied as it lies in memory.
+//! Only the build that wrote them reads them, so they are made for speed. Numbers have a fixed width, and a snapshot copies a
+//! list that the model marks with [`in_bulk`] as it lies in memory.
 
 mod error;
 mod reader;
@@ -29,14 +29,22 @@ pub fn take(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
 
 /// The state of which `bytes` begin with a snapshot.
 #[inline]
-pub fn restore<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Error> {
-    restore_next(&mut bytes)
+pub fn restore<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    let _scope = Scope::enter();
+    T::deserialize(&mut Reader(bytes))
 }
 
-/// Likewise, and takes that snapshot off the `bytes`.
+/// Like [`take`], for a checkpoint. No list is taken in bulk, since an item's `Serialize` may leave out what means nothing to
+/// another process, as that of [`Credits`](crate::Credits) does.
 #[inline]
-pub fn restore_next<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Error> {
-    let (_scope, mut reader) = (Scope::enter(), Reader(bytes));
+pub fn save(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
+    state.serialize(Writer(bytes))
+}
+
+/// Takes a state that was [saved](save) off the front of `bytes`.
+#[inline]
+pub fn load<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Error> {
+    let mut reader = Reader(bytes);
     let state = T::deserialize(&mut reader);
     *bytes = reader.0;
     state
@@ -61,7 +69,7 @@ impl Drop for Scope {
 }
 
 /// For speed only: `#[serde(with = "warpsim_model::in_bulk")]` on a `Vec` in an LP's state has snapshots take it by
-/// one copy of memory, and not field by field.
+/// one copy of memory, and not field by field. Checkpoints hold it as they would anyway.
 ///
 /// Its items must be plain data with no padding, which they show by deriving `zerocopy`'s `IntoBytes`,
 /// `TryFromBytes` and `Immutable`.
@@ -109,9 +117,10 @@ mod tests {
     use std::collections::BTreeMap;
 
     use serde::Deserialize;
+    use zerocopy::{FromBytes, IntoBytes};
 
     use super::*;
-    use crate::Time;
+    use crate::{Credits, Time};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Timers(#[serde(with = "in_bulk")] Vec<Time>, u8);
@@ -158,8 +167,19 @@ mod tests {
         bytes.push(0);
         assert_eq!(restore::<Timers>(&bytes).unwrap(), timers);
 
-        let elsewhere = postcard::to_stdvec(&timers).unwrap();
-        assert_eq!(elsewhere, postcard::to_stdvec(&(times, 7_u8)).unwrap());
-        assert_eq!(postcard::from_bytes::<Timers>(&elsewhere).unwrap(), timers);
+        let plain = postcard::to_stdvec(&timers).unwrap();
+        assert_eq!(plain, postcard::to_stdvec(&(times, 7_u8)).unwrap());
+        assert_eq!(postcard::from_bytes::<Timers>(&plain).unwrap(), timers);
+    }
+
+    #[test]
+    fn a_checkpoint_keeps_no_mark_of_credits_that_were_counted_early() {
+        #[derive(Serialize, Deserialize)]
+        struct Ports(#[serde(with = "in_bulk")] Vec<Credits>);
+
+        let (marked, mut bytes) = (Credits::read_from_bytes(&[1; size_of::<Credits>()]).unwrap(), Vec::new());
+        save(&Ports(vec![marked]), &mut bytes).unwrap();
+        let Ports(loaded) = load(&mut &bytes[..]).unwrap();
+        assert!(loaded.as_bytes().starts_with(&[1; 16]) && loaded.as_bytes().ends_with(&[0; 8]));
     }
 }
