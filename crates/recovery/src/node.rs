@@ -466,8 +466,11 @@ impl Node {
             }
         } else {
             self.out.send(from, Body::Heard);
-            // If its own leader has died, the next message to that shows it.
-            if is_new && let Role::Following(leader, _) = self.role {
+            // If its own leader has died, the next message to that shows it, and among many hosts that is far off.
+            if is_new
+                && timeouts::are_many(self.config.size)
+                && let Role::Following(leader, _) = self.role
+            {
                 self.out.send(leader, Body::Signal(Signal::Alive));
             }
         }
@@ -531,7 +534,7 @@ impl Node {
         // Any host that the launcher hears is a better leader.
         let is_unheard = self.config.is_launched
             && self.participant.login.is_lost(self.now, self.config.size, self.crowding());
-        timeouts::SUCCESSION * ahead
+        timeouts::SUCCESSION * ahead * self.participant.crowding.own()
             + self.participant.suspicion(&self.config) * (2 * u32::from(has_penalty) + u32::from(is_unheard))
     }
 
