@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Note, Plan, Roster, timeouts};
@@ -18,6 +18,7 @@ use warpsim_transport::{Hosts, KeptLinks, Network};
 use crate::authority::MemoryFile;
 use crate::publishing::keepers::Keepers;
 use crate::publishing::outcome::{HostResult, Outcome};
+use crate::storage::buffers::Buffers;
 use crate::storage::recent_reads::RecentReads;
 use crate::{Edits, Error, FolderLock, Publication, Settings};
 
@@ -90,16 +91,6 @@ pub(crate) struct StoreHealth {
     pub lacks_spares: AtomicBool,
 }
 
-/// What the deadline for one file goes by.
-#[derive(Default)]
-pub(crate) struct Hangs {
-    pub probe_answers: Notify,
-    /// Each call that takes half of its time doubles the deadline of later ones, since the disk may be merely slow.
-    pub doublings: AtomicU32,
-    /// Likewise for files that are fetched from hosts which sit out.
-    pub outsiders_doublings: AtomicU32,
-}
-
 /// What the epochs, and the task that reads this host's files again, tell each other.
 #[derive(Default)]
 pub(crate) struct Scrub {
@@ -128,7 +119,9 @@ pub(crate) struct Context {
     pub store_health: StoreHealth,
     /// See [`Node::crowding`](warpsim_recovery::Node::crowding).
     pub crowding: AtomicU32,
-    pub hangs: Hangs,
+    /// How often the wait for a file from a host that sits out has doubled.
+    pub outsiders_doublings: AtomicU32,
+    pub buffers: Buffers,
     pub scrub: Scrub,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,

@@ -19,7 +19,12 @@ pub(crate) fn encoded_size(contents: &impl Serialize) -> usize {
 }
 
 pub(crate) fn wrap(contents: &impl Serialize) -> Bytes {
-    let mut file = Vec::with_capacity(HEADER + encoded_size(contents));
+    wrap_in(Vec::new(), contents)
+}
+
+/// Likewise in the memory of an empty `file`, if that is enough.
+pub(crate) fn wrap_in(mut file: Vec<u8>, contents: &impl Serialize) -> Bytes {
+    file.reserve_exact(HEADER + encoded_size(contents));
     file.extend(TAG);
     file.resize(HEADER, 0);
     postcard::to_io(contents, &mut file).expect("a vector can always be written");

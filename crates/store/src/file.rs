@@ -66,10 +66,28 @@ impl DataFile {
         owners: &Owners,
         shards: &[(Range<u32>, S)],
     ) -> Self {
+        Self::of_shards_in(Vec::new(), id, owners, shards)
+    }
+
+    /// Likewise in the [`room`](Self::into_room) of another file.
+    pub fn of_shards_in<S: Serialize>(
+        room: Vec<u8>,
+        id: CheckpointFileId,
+        owners: &Owners,
+        shards: &[(Range<u32>, S)],
+    ) -> Self {
         // With its length before it, a shard reads back as an `EncodedShard`, and is copied only once.
         let shards =
             Vec::from_iter(shards.iter().map(|(lps, shard)| (lps, checksum::encoded_size(shard), shard)));
-        Self::new(FileId::Checkpoint(id), &(owners, shards))
+        let id = FileId::Checkpoint(id);
+        Self { id, bytes: checksum::wrap_in(room, &(id, (owners, shards))) }
+    }
+
+    /// Its memory, emptied, unless that is still in use.
+    pub fn into_room(self) -> Option<Vec<u8>> {
+        let mut room = Vec::from(self.bytes.try_into_mut().ok()?);
+        room.clear();
+        Some(room)
     }
 
     /// A piece of these packed rows.

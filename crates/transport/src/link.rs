@@ -68,6 +68,11 @@ impl PeerConnection {
         self.receive_unless_silent(Duration::MAX).await
     }
 
+    /// Likewise into the memory of an empty list.
+    pub async fn receive_in(&mut self, room: Vec<u8>) -> io::Result<Vec<u8>> {
+        self.reader.receive_in(room, Duration::MAX).await
+    }
+
     /// Likewise, but it fails with [`io::ErrorKind::TimedOut`] once no byte has come for this long.
     pub async fn receive_unless_silent(&mut self, silence: Duration) -> io::Result<Vec<u8>> {
         self.reader.receive(silence).await
@@ -87,8 +92,12 @@ impl PeerConnection {
 impl Reader {
     /// Fails with [`io::ErrorKind::TimedOut`] once no byte has come for `idle_timeout`.
     pub async fn receive(&mut self, idle_timeout: Duration) -> io::Result<Vec<u8>> {
+        self.receive_in(Vec::new(), idle_timeout).await
+    }
+
+    async fn receive_in(&mut self, mut frame: Vec<u8>, idle_timeout: Duration) -> io::Result<Vec<u8>> {
         let length = timeout(idle_timeout, self.0.read_u64_le()).await??;
-        let mut frame = Vec::with_capacity(length.min(RESERVE_LIMIT) as usize);
+        frame.reserve_exact(length.min(RESERVE_LIMIT) as usize);
         let mut rest = (&mut self.0).take(length);
         while rest.limit() > 0 {
             if timeout(idle_timeout, rest.read_buf(&mut frame)).await?? == 0 {

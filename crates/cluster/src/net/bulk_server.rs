@@ -31,6 +31,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerCon
             return record_transfer::send(&mut link, record.map_err(named)).await;
         }
         Request::Verdict => return give_verdict(&context, from, link).await,
+        request @ Request::Put(_) => (request, link.receive_in(context.buffers.take()).await?),
         request => (request, link.receive().await?),
     };
     let answer = async {
@@ -39,7 +40,9 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: PeerCon
                 let file = offload(move || DataFile::check(id, payload.into()))
                     .await
                     .map_err(|error| garbled(&error))?;
-                replication::put(&context, &file).await.map(|()| None)
+                replication::put(&context, &file).await?;
+                context.buffers.give_back(file);
+                Ok(None)
             }
             Request::Get(id, lps) => {
                 let file = replication::get_own(&context, id, lps.is_some()).await?;

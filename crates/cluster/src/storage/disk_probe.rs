@@ -24,6 +24,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(250);
 
 /// Tells the protocol for how long the disk or the shared store has been silent. The disk's error is an answer too.
 pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
+    context.disk.hangs().note_probing();
     loop {
         sleep(timeouts::DISK_PROBE * context.crowding.load(Relaxed)).await;
         let file = folder.join(PROBE);
@@ -42,8 +43,8 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
             context.tell(Input::DiskSilent(silence));
         }
         context.tell(Input::DiskSilent(Duration::ZERO));
-        context.hangs.probe_answers.notify_waiters();
-        context.disk.note_answer();
+        context.disk.hangs().note_answer();
+        context.buffers.free_idle();
     }
 }
 

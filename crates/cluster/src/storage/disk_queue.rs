@@ -163,7 +163,7 @@ async fn record(
         }
     };
     let (written, ()) = tokio::join!(write(&context.disk), note_holdings);
-    context.check_write(written).inspect(|()| context.hangs.note_record())
+    context.check_write(written).inspect(|()| context.disk.hangs().note_record())
 }
 
 /// Gives the store the record of a checkpoint that is to be kept, if its leader failed once only others had recorded it.

@@ -1,5 +1,6 @@
 //! Checkpoints and rows on the hosts' disks and in a shared store: writing, copying, loading and checking them.
 
+pub(crate) mod buffers;
 pub(crate) mod copier;
 pub(crate) mod disk_probe;
 pub(crate) mod disk_queue;

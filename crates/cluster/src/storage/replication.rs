@@ -157,7 +157,7 @@ pub(crate) async fn fetch(
     lps: Option<Vec<Range<u32>>>,
 ) -> Result<DataFile, Failure> {
     let mut file = Err(Failure::Transient("a file is on no disk".into()));
-    let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.doublings.load(Relaxed) > 0);
+    let (is_here, is_suspect) = (holders.contains(&context.me), context.disk.hangs().has_been_slow());
     if is_here && !is_suspect {
         file = get_own(context, id, lps.is_some()).await;
     }
@@ -203,11 +203,11 @@ pub(crate) async fn fetch(
 /// The epoch does not end if a host that sits out falls silent, so the wait for one has a limit. That doubles each time
 /// that it is met, since the host may be merely slow.
 async fn ask_outsider(context: &Context, holder: HostId, request: Request) -> Result<Vec<u8>, Failure> {
-    let (doublings, began) = (context.hangs.outsiders_doublings.load(Relaxed), Instant::now());
+    let (doublings, began) = (context.outsiders_doublings.load(Relaxed), Instant::now());
     let silence = timeouts::for_file(0) * (1 << doublings);
     let answer = bulk::ask_unless_silent(context, holder, request, &[], silence).await;
     if answer.is_err() && began.elapsed() >= silence {
-        context.hangs.outsiders_doublings.fetch_max(doublings + 1, Relaxed);
+        context.outsiders_doublings.fetch_max(doublings + 1, Relaxed);
     }
     answer
 }

@@ -52,9 +52,10 @@ impl Store {
         self.list(name::COMMITS, name::to_checkpoint).await
     }
 
-    /// Lists what is here. Records that can't be read are reported.
+    /// Lists what is here. Records and packs that can't be read are reported.
     pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
         let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
+        std::mem::take(&mut lock(&self.packs).unread).into_iter().for_each(&mut damaged);
         let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
         let epochs = loadable.iter().map(|checkpoint| checkpoint.epoch).collect();
         let mut inventory = Inventory {

@@ -25,7 +25,7 @@ use warpsim_model::Time;
 
 use crate::error::explain;
 use crate::folder::make_folder_with;
-use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, held, name};
+use crate::{Damaged, DataFile, Entry, Error, FileId, Hangs, checksum, held, name};
 
 /// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
 const SHORT_RECORD: usize = 256;
@@ -54,8 +54,7 @@ pub struct Store {
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
     records: Arc<Mutex<Records>>,
     packs: Arc<Mutex<Packs>>,
-    /// How often its disk has answered a probe.
-    answers: tokio::sync::watch::Sender<u64>,
+    hangs: Arc<Hangs>,
 }
 
 /// The packs that were last listed, each with its pieces in order.
@@ -63,6 +62,8 @@ pub struct Store {
 struct Packs {
     contents: BTreeMap<Path, Vec<PieceId>>,
     listed_at: Option<Instant>,
+    /// Why some have been listed without pieces, until an inventory has reported that.
+    unread: Vec<Error>,
 }
 
 #[derive(Default)]
@@ -91,7 +92,7 @@ impl Store {
             passed_over: Arc::default(),
             records: Arc::default(),
             packs: Arc::default(),
-            answers: Default::default(),
+            hangs: Arc::default(),
         }
     }
 
@@ -166,6 +167,11 @@ impl Store {
     /// Whether it is a part of a [`SharedStore`](crate::SharedStore).
     pub fn is_shared(&self) -> bool {
         !self.trailer.is_empty()
+    }
+
+    /// The deadline for one of its files.
+    pub fn hangs(&self) -> &Hangs {
+        &self.hangs
     }
 
     /// Whether it is in S3.

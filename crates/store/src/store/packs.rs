@@ -16,11 +16,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
+use futures_util::{TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
 use warpsim_catalog::PieceId;
 
 use super::{Store, lock};
@@ -34,10 +34,8 @@ const BYTES_IN_A_PACK: usize = 8 << 20;
 const SMALL: u64 = 256 << 10;
 /// A listing of packs is trusted for this long. Another process's merge leaves the pieces' own files for longer.
 const FRESH: Duration = Duration::from_secs(1);
-/// A listing does without a pack whose header it can't read while the disk answers so many probes. A host allows a listing more.
-const ANSWERS_FOR_A_HEADER: u64 = 15;
-/// Where nobody probes the disk, it waits this long.
-const TIME_FOR_A_HEADER: Duration = Duration::from_secs(30);
+/// So many packs may hang at once, and hold a listing up no longer than one.
+const HEADERS_AT_ONCE: usize = 8;
 
 /// What one [merge](Store::merge_pieces) leaves for the next.
 #[derive(Default)]
@@ -119,26 +117,26 @@ impl Store {
         })
     }
 
-    /// Says that the disk has answered a probe. So a file that has not answered meanwhile is itself to blame.
-    pub fn note_answer(&self) {
-        self.answers.send_modify(|count| *count += 1);
-    }
-
-    /// One that can't be read, or that hangs on a disk that answers all else, has none.
-    async fn pieces_of_pack(&self, path: &Path) -> Result<Vec<PieceId>, Error> {
-        let mut answers = self.answers.subscribe();
-        let deadline = *answers.borrow() + ANSWERS_FOR_A_HEADER;
-        let read = pin!(self.use_pack(path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())));
-        let overdue = pin!(async {
-            let is_probed = timeout(TIME_FOR_A_HEADER, answers.wait_for(|&count| count > 0)).await.is_ok();
-            is_probed && answers.wait_for(|&count| count >= deadline).await.is_ok()
-        });
-        match select(read, overdue).await {
-            Either::Left((Err(Error::Unreadable(..) | Error::Missing(_)), _)) | Either::Right(_) => {
-                Ok(Vec::new())
-            }
+    /// Reads which pieces a pack has. One that can't be read, or that hangs, has none.
+    async fn list_pack(&self, path: Path) -> Result<(), Error> {
+        let read = pin!(self.use_pack(&path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())));
+        let read = match select(read, pin!(self.hangs.overdue("read its header", 0, || {}, || false))).await {
             Either::Left((read, _)) => read,
-        }
+            Either::Right(((_, why), _)) => {
+                Err(Error::Unreadable(format!("{}/{path}", self.place), format!("the host {why}").into()))
+            }
+        };
+        let mut packs = lock(&self.packs);
+        let pieces = match read {
+            Err(Error::Missing(_)) => Vec::new(),
+            Err(error @ Error::Unreadable(..)) => {
+                packs.unread.push(error);
+                Vec::new()
+            }
+            read => read?,
+        };
+        packs.contents.insert(path.clone(), pieces);
+        Ok(())
     }
 
     /// All pieces, in files of their own or in packs.
@@ -147,10 +145,8 @@ impl Store {
         let paths = self.patiently(|| self.paths_in(name::ROWS)).await?;
         let may_be_pack = |path: &&Path| self.folder_with_packs().is_some() && name::is_pack(path);
         let found = BTreeSet::from_iter(paths.iter().filter(may_be_pack).cloned());
-        for path in found.difference(&known) {
-            let pieces = self.pieces_of_pack(path).await?;
-            lock(&self.packs).contents.insert(path.clone(), pieces);
-        }
+        let new = Vec::from_iter(found.difference(&known).cloned().map(Ok));
+        stream::iter(new).try_for_each_concurrent(HEADERS_AT_ONCE, |path| self.list_pack(path)).await?;
         let mut packs = lock(&self.packs);
         packs.contents.retain(|path, _| found.contains(path) || !known.contains(path));
         packs.listed_at = Some(Instant::now());

@@ -87,6 +87,8 @@ fn a_disk_is_listed_without_a_pack_that_hangs() {
         hang(site, ALWAYS);
         start(site, &[1], "read", &pack);
     });
+    let name = &pack[pack.find("/pack-").unwrap()..];
+    site.wait_until("it is named", |site| site.stderr().contains(name).then_some(()));
     assert!(!site.has_recomputed());
     site.finish();
 }
