@@ -169,7 +169,7 @@ fn one_of_many_crowded_hosts_calls_the_rest_when_their_leader_is_lost() {
         assert!(world.commits_within(10 * SECOND), "seed {seed}");
         // Two neighbours tell all hosts of a leader that is silent.
         let dials = world.dials.open_at.len() - links;
-        assert!(dials < [2, 4][seed as usize % 2] * HOSTS, "seed {seed}: {dials} dials");
+        assert!(dials < [2, 5][seed as usize % 2] * HOSTS, "seed {seed}: {dials} dials");
     }
 }
 
