@@ -128,13 +128,8 @@ impl Config {
     /// Whether an epoch of these hosts may commit. Where records must be found again, only those of listed hosts count.
     pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
         let hosts = Vec::from_iter(hosts);
-        (!self.needs_majority() || self.are_most(hosts.iter().copied())) && self.is_durable_on(hosts)
-    }
-
-    /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
-    /// may come back old like any other.
-    pub(crate) fn needs_majority(&self) -> bool {
-        !matches!(self.authority, AuthorityKind::Etcd | AuthorityKind::Store)
+        (!self.authority.needs_majority() || self.are_most(hosts.iter().copied()))
+            && self.is_durable_on(hosts)
     }
 
     /// Whether several hosts print the run's lines. A launcher prints them all, and drops any that comes late.
@@ -144,7 +139,7 @@ impl Config {
 
     /// Whether a leader needs a lease even so: other hosts may go on without it, and without its launcher.
     pub(crate) fn leader_needs_lease(&self) -> bool {
-        self.locations.len() > 1 || !self.needs_majority()
+        self.locations.len() > 1 || !self.authority.needs_majority()
     }
 
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
@@ -168,8 +163,9 @@ impl Config {
     /// Whether a file on these hosts has the copies that a commit needs: on three machines in two racks, or on as many as the
     /// run has. Hosts that are not listed may be gone at the next start. Only under an etcd may they make up the number.
     pub(crate) fn is_durable_on(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        let hosts =
-            Vec::from_iter(hosts.into_iter().filter(|&host| self.is_voter(host) || !self.needs_majority()));
+        let hosts = Vec::from_iter(
+            hosts.into_iter().filter(|&host| self.is_voter(host) || !self.authority.needs_majority()),
+        );
         self.shared_store || hosts.iter().any(|&host| self.is_voter(host)) && self.is_spread_out(hosts)
     }
 

@@ -140,7 +140,7 @@ impl Lease {
         let leader = plan.member(plan.leader).map(|it| (it.host, it.incarnation));
         let mut others = self.granted.iter().filter(|(holder, _)| Some(**holder) != leader);
         config.needs_leases()
-            && config.needs_majority()
+            && config.authority.needs_majority()
             && (!self.has_seen_commit && may_print(timeouts::LONGEST_LEASE + self.round_trip)
                 || others.any(|(_, &end)| may_print(end)))
             && plan.may_have_outsiders(config)

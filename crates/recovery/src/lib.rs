@@ -9,13 +9,18 @@
 //!
 //! Messages carry the sender's state, not changes to it, and are repeated as heartbeats. So any of them
 //! may be lost.
+//!
+//! Each folder uses only those after it: `leader`, `authority`, `epoch`, `keeper`, `sickness`.
 
 mod announcement;
+mod attendance;
 mod authority;
 mod config;
 mod context;
 mod crowding;
+mod epoch;
 mod failure_rate;
+mod followers;
 mod host_names;
 mod io;
 mod keeper;

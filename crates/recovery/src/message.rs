@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::Totals;
-use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange, Retention, RunId, Totals};
 use warpsim_model::Time;
 use warpsim_partition::Load;
 
-use crate::authority::{Knowledge, Latest};
+use crate::authority::Knowledge;
 use crate::keeper::Progress;
 use crate::lease::LeaseTimes;
 use crate::parts::{Part, Receipt};
@@ -94,7 +93,7 @@ pub(crate) struct Heartbeat {
     pub retention: Option<Retention>,
 }
 
-/// The receiver's [part](crate::leader::attendance) in the epoch.
+/// The receiver's [part](crate::attendance) in the epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Participation {
     None,
@@ -134,6 +133,18 @@ pub(crate) struct Orders {
     pub to_record: Option<CheckpointId>,
     /// It comes without its pieces.
     pub to_announce: Option<CommitDelta>,
+}
+
+/// What an authority holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Latest {
+    pub run: RunId,
+    /// It may leave out what the epoch's plan knows already.
+    pub time: Time,
+    /// Its [generation](crate::Memory::generation_of). The leader adds that, from what the disks remember.
+    pub generation: u32,
+    /// The run's id in its store, if it has one. The leader adds that too.
+    pub in_store: Option<RunId>,
 }
 
 /// What keeps a run from giving work to all its hosts.

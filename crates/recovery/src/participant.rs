@@ -8,9 +8,9 @@ use warpsim_model::Time;
 
 use crate::authority::Voter;
 use crate::crowding::Crowding;
+use crate::epoch::slowdown::Reading;
 use crate::failure_rate::FailureRate;
 use crate::keeper::Holder;
-use crate::leader::slowdown::Reading;
 use crate::login::Login;
 use crate::message::{
     Activity, Heartbeat, Measurements, Orders, Participation, Relayed, Report, Stage, Status, Work,
@@ -20,7 +20,7 @@ use crate::parts::{Assembly, Encoded, Receipt};
 use crate::sickness::eviction::Evictions;
 use crate::sickness::lapses::Interruptions;
 use crate::timeouts::MOST_STRETCH;
-use crate::{Action, Announcement, AuthorityKind, Config, Failure, HostId, Input, Pids, Plan, timeouts};
+use crate::{Action, Announcement, Config, Failure, HostId, Input, Pids, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
@@ -504,11 +504,8 @@ impl Participant {
             (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::LauncherHeard(last_commit), _) => {
                 self.login.note_answer(now);
-                self.voter.knowledge.has_listened |= last_commit > Some(Time::ZERO);
-                if let (Some(time), AuthorityKind::Launcher(run)) = (last_commit, config.authority) {
-                    self.floor = self.floor.max(time);
-                    self.voter.catch_up_from_launcher(run, time);
-                }
+                self.floor =
+                    self.floor.max(self.voter.hear_launcher(last_commit, config).unwrap_or_default());
             }
             (Input::ProcessorTime { used, waited }, _) => {
                 self.used = used;

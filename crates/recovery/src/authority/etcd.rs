@@ -9,22 +9,23 @@ use std::time::Duration;
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
 use warpsim_model::Time;
 
-use super::{Holdup, Latest, Proposal, RunState};
+use super::{Authority, Heard, Holdup, Proposal, RunState};
 use crate::context::Context;
-use crate::leader::epoch::Epoch;
-use crate::leader::followers::Followers;
-use crate::{Action, Member, Plan, timeouts};
+use crate::epoch::Epoch;
+use crate::followers::Followers;
+use crate::message::{Latest, Term};
+use crate::{Action, Config, Member, Plan, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
 
 /// A leader's dealings with etcd.
 #[derive(Default)]
-pub(crate) struct Etcd {
+pub(super) struct Etcd {
     /// What it held when it last answered.
-    pub state: Option<RunState>,
+    state: Option<RunState>,
     /// The ids that disks remember from etcds, which its next commit takes along, and the last commit under the names that have those.
-    pub former_ids: BTreeSet<RunId>,
+    former_ids: BTreeSet<RunId>,
     under_other_names: Time,
     /// When the lease of that answer ends, by the real clock.
     lease_end: Duration,
@@ -53,9 +54,20 @@ struct Outage {
     failed_before_others_succeeded: Option<u32>,
 }
 
-impl Etcd {
-    /// The run's id, and the last commit that was made without this epoch. It is asked again and again.
-    pub(super) fn latest(&mut self, epoch: &mut Epoch, cx: &mut Context) -> Result<Latest, Holdup> {
+impl Authority for Etcd {
+    fn read(
+        &mut self,
+        _: RunId,
+        epoch: &mut Epoch,
+        heard: &Heard,
+        cx: &mut Context,
+    ) -> Result<Latest, Holdup> {
+        self.former_ids.extend(heard.memory.ids_in_etcds());
+        self.confirm(Latest::default(), epoch, cx)
+    }
+
+    /// The run's id, and the last commit that was made without this epoch.
+    fn confirm(&mut self, _: Latest, epoch: &mut Epoch, cx: &mut Context) -> Result<Latest, Holdup> {
         let Plan { epoch: id, leader, members, .. } = &*epoch.plan.clone();
         let Some(state) = self.state.clone().filter(|state| state.epoch == *id) else {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
@@ -70,7 +82,7 @@ impl Etcd {
         if before != self.granted && (lacks_hosts || is_news || before.is_some_and(|it| it.0 == *id)) {
             epoch.await_leases(self.granted_since.unwrap_or(cx.now) + leases(&state, cx));
         }
-        if !self.grants_lease(*id, cx) && !epoch.have_all_printed() {
+        if !self.grants_lease(epoch, cx) && !epoch.have_all_printed() {
             self.propose(Proposal::Renew(*id, self.wanted_allowance), cx);
         }
         let others = state.commit.filter(|commit| commit.checkpoint.epoch != *id);
@@ -81,67 +93,42 @@ impl Etcd {
         })
     }
 
-    /// Makes a commit, which all members have recorded, the latest. It is repeated until it succeeds.
-    pub(super) fn raise(
-        &mut self,
-        commit: &CommitDelta,
-        epoch: &Epoch,
-        cx: &mut Context,
-    ) -> Result<(), Holdup> {
-        let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
-        let manifest = epoch.plan.working().filter(|_| !cx.config.shared_store).map(holders);
-        if self.taken(epoch.plan.epoch) != Some(commit) {
-            // Once etcd has a lower allowance, nobody waits for the lease that it has given under a higher one.
-            if self.state.as_ref().is_some_and(|state| self.wanted_allowance < state.allowance) {
-                self.lease_end = Duration::ZERO;
-            }
-            self.propose(
-                Proposal::Commit(
-                    commit.clone(),
-                    manifest.collect(),
-                    self.wanted_allowance,
-                    self.former_ids.clone(),
-                ),
-                cx,
-            );
-            return Err(Holdup::Pending);
-        }
-        Ok(())
+    fn is_ready(&self, epoch: &Epoch, cx: &Context) -> bool {
+        self.taken(epoch).is_none() && self.outage.is_none() && self.may_propose(cx)
     }
 
-    /// The last commit that etcd has taken from this epoch, while that is the one which it has granted.
-    pub fn taken(&self, epoch: EpochId) -> Option<&CommitDelta> {
-        let state = self.state.as_ref().filter(|state| state.epoch == epoch)?;
-        state.commit.as_ref().filter(|commit| commit.checkpoint.epoch == epoch)
+    fn take(&mut self, epoch: &Epoch, cx: &mut Context) -> Option<CommitDelta> {
+        // The answer may come once the epoch has recorded a later checkpoint.
+        if let Some(taken) = self.taken(epoch) {
+            return Some(taken.clone());
+        }
+        let commit = epoch.next_commit(cx.config)?.clone();
+        // Once etcd has a lower allowance, nobody waits for the lease that it has given under a higher one.
+        if self.state.as_ref().is_some_and(|state| self.wanted_allowance < state.allowance) {
+            self.lease_end = Duration::ZERO;
+        }
+        let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
+        let manifest = epoch.plan.working().filter(|_| !cx.config.shared_store).map(holders).collect();
+        self.propose(Proposal::Commit(commit, manifest, self.wanted_allowance, self.former_ids.clone()), cx);
+        None
     }
 
     /// Whether etcd has said, a moment ago, that no other epoch has been started since this one.
-    pub fn grants_lease(&self, epoch: EpochId, cx: &Context) -> bool {
-        self.state.as_ref().is_some_and(|state| state.epoch == epoch) && cx.out.lease.clock < self.lease_end
+    fn grants_lease(&self, epoch: &Epoch, cx: &Context) -> bool {
+        self.state.as_ref().is_some_and(|state| state.epoch == epoch.plan.epoch)
+            && cx.out.lease.clock < self.lease_end
     }
 
-    /// Whether a proposal would be sent now, and is likely to be answered.
-    pub fn is_ready(&self, cx: &Context) -> bool {
-        self.outage.is_none() && self.may_propose(cx)
+    fn term(&self, _: Option<Term>, config: &Config) -> Option<Term> {
+        let granted = self.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
+        granted.map(|state| Term { has_majority: true, number: state.number })
     }
 
-    fn may_propose(&self, cx: &Context) -> bool {
-        self.proposing.is_none() && cx.now >= self.next_proposal
+    fn last_commit(&self) -> Option<&CommitDelta> {
+        self.state.as_ref()?.commit.as_ref()
     }
 
-    /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
-    fn propose(&mut self, proposal: Proposal, cx: &mut Context) {
-        if self.may_propose(cx) {
-            let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
-            if let Proposal::StartEpoch(epoch, _) = proposal {
-                self.started = Some(epoch);
-            }
-            let (request, ..) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock, cx.now));
-            cx.out.act(Action::Propose(request, proposal, timeouts::ETCD_REQUEST * (1 + failed / 4).min(8)));
-        }
-    }
-
-    pub fn hear_answer(&mut self, request: u64, answer: Result<RunState, String>, cx: &mut Context) {
+    fn hear_answer(&mut self, request: u64, answer: Result<RunState, String>, cx: &mut Context) {
         let Some((_, clock, since)) = self.proposing.take_if(|(sent, ..)| *sent == request) else { return };
         match answer {
             Ok(state) => {
@@ -174,23 +161,43 @@ impl Etcd {
         }
     }
 
-    /// Why its requests fail, if they do.
-    pub fn failure(&self) -> Option<&str> {
-        self.outage.as_ref().map(|outage| &*outage.why)
+    fn failure(&self) -> Option<(&str, Duration)> {
+        self.outage.as_ref().map(|outage| (&*outage.why, outage.since))
     }
 
-    /// Whether they have for so long that the followers are to try too.
-    pub fn has_long_failed(&self, now: Duration) -> bool {
-        self.outage.as_ref().is_some_and(|outage| now - outage.since >= timeouts::HOLDUP_NOTICE)
-    }
-
-    /// Whether etcd answers other hosts, and still not this one.
-    pub fn fails_only_here(&mut self, followers: &Followers) -> bool {
+    fn fails_only_here(&mut self, followers: &Followers) -> bool {
         let Some(outage) = &mut self.outage else { return false };
         let (failed, before) = (outage.failed_requests, outage.failed_before_others_succeeded);
         let do_others_succeed = followers.values().any(|follower| follower.status.knowledge.reaches_etcd);
         outage.failed_before_others_succeeded = do_others_succeed.then(|| before.unwrap_or(failed));
         outage.failed_before_others_succeeded.is_some_and(|before| failed >= before + LONE_FAILURES)
+    }
+}
+
+impl Etcd {
+    /// A commit that it has taken from this epoch, which has yet to learn that, while that is the one which it has granted.
+    fn taken(&self, epoch: &Epoch) -> Option<&CommitDelta> {
+        let state = self.state.as_ref().filter(|state| state.epoch == epoch.plan.epoch)?;
+        state
+            .commit
+            .as_ref()
+            .filter(|&it| it.checkpoint.epoch == state.epoch && epoch.committed.as_ref() != Some(it))
+    }
+
+    fn may_propose(&self, cx: &Context) -> bool {
+        self.proposing.is_none() && cx.now >= self.next_proposal
+    }
+
+    /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
+    fn propose(&mut self, proposal: Proposal, cx: &mut Context) {
+        if self.may_propose(cx) {
+            let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
+            if let Proposal::StartEpoch(epoch, _) = proposal {
+                self.started = Some(epoch);
+            }
+            let (request, ..) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock, cx.now));
+            cx.out.act(Action::Propose(request, proposal, timeouts::ETCD_REQUEST * (1 + failed / 4).min(8)));
+        }
     }
 }
 

@@ -8,22 +8,53 @@
 //! may come back old like any other, so it must catch up from the hosts once. From then on, each host that it starts catches up from it.
 //! No host takes its word for any other, which a later launcher may have started.
 
-use super::{AuthorityKind, Heard};
+use warpsim_catalog::RunId;
+
+use super::{Authority, Heard, Holdup};
 use crate::Config;
+use crate::context::Context;
+use crate::epoch::Epoch;
+use crate::message::Latest;
 
 /// How many machines' disks may come back old or empty along with the launcher's.
 const LOST_DISKS: usize = 2;
 
-/// Checks that some host knows of any commit that most hosts have recorded, if commits rest on that.
-pub(super) fn check(heard: &Heard, config: &Config) -> Result<(), String> {
-    let all = config.host_count();
-    let disks = match config.authority {
-        AuthorityKind::Hosts(_) => all,
-        // So many share three machines with any majority.
-        AuthorityKind::Launcher(_) => all.min(all.div_ceil(2) + config.most_hosts_on(LOST_DISKS)),
-        // On one machine, each host has read all folders as it started.
-        AuthorityKind::Disk | AuthorityKind::Etcd | AuthorityKind::Store => return Ok(()),
-    };
+/// The disks of hosts that were started by hand, or of one machine, where each host has read all folders as it started.
+pub(super) struct Disks {
+    pub must_be_read: bool,
+}
+
+impl Authority for Disks {
+    fn disks_to_read(&self, config: &Config) -> usize {
+        if self.must_be_read { config.host_count() } else { 0 }
+    }
+
+    /// It waits for every disk that could matter, however long that takes.
+    fn listeners(&self, _: &Heard, _: &Config) -> usize {
+        0
+    }
+}
+
+/// A launcher's folder, which has this id.
+pub(super) struct Launcher(pub RunId);
+
+impl Authority for Launcher {
+    fn read(&mut self, _: RunId, _: &mut Epoch, _: &Heard, _: &mut Context) -> Result<Latest, Holdup> {
+        Ok(Latest { run: self.0, ..Latest::default() })
+    }
+
+    /// So many share three machines with any majority.
+    fn disks_to_read(&self, config: &Config) -> usize {
+        config.host_count().min(config.host_count().div_ceil(2) + config.most_hosts_on(LOST_DISKS))
+    }
+
+    fn listeners(&self, _: &Heard, config: &Config) -> usize {
+        config.host_count()
+    }
+}
+
+/// Checks that some host knows of any commit that most hosts have recorded, or else that so many `disks` have been read.
+pub(super) fn check(heard: &Heard, disks: usize, config: &Config) -> Result<(), String> {
     let may_be_behind = |host: &_| heard.hosts.get(host).is_none_or(|it| it.caught_up.is_empty());
     if heard.hosts.len() >= disks || !config.can_commit(config.hosts().filter(may_be_behind)) {
         return Ok(());

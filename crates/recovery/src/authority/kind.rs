@@ -18,6 +18,14 @@ pub enum AuthorityKind {
     Disk,
 }
 
+impl AuthorityKind {
+    /// Whether the hosts' own records must keep a commit from being taken back. They do under a launcher too, whose disk
+    /// may come back old like any other.
+    pub(crate) fn needs_majority(self) -> bool {
+        !matches!(self, Self::Etcd | Self::Store)
+    }
+}
+
 /// What is remembered of a hosts file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostsFile {

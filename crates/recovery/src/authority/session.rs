@@ -7,18 +7,20 @@ use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
 use super::etcd::Etcd;
-use super::store::Store;
+use super::hosts::{Disks, Launcher};
+use super::store::{Store, StoreAlone};
 use super::witnesses::Witnesses;
-use super::{AuthorityKind, Heard, Holdup, Latest, hosts, take_over};
+use super::{Authority, AuthorityKind, Heard, Holdup, hosts, take_over};
 use crate::HostId;
 use crate::context::Context;
+use crate::epoch::{Epoch, Lessor, Standing};
+use crate::followers::Followers;
 use crate::host_names::name_some;
-use crate::leader::epoch::{Epoch, Standing};
-use crate::leader::followers::Followers;
-use crate::message::Status;
+use crate::message::{Latest, Status};
 
 pub(crate) struct Session {
-    pub etcd: Etcd,
+    pub own: Box<dyn Authority + Send>,
+    /// A run that has a store needs its leases, even if its authority is an etcd.
     pub store: Store,
     /// The id that the run gets if only its hosts keep one, and no disk has it.
     new_run: RunId,
@@ -42,9 +44,17 @@ pub(crate) enum Step {
 
 impl Session {
     pub fn new(cx: &mut Context) -> Self {
+        let name = Some(cx.out.unique());
+        let (own, name): (Box<dyn Authority + Send>, _) = match cx.config.authority {
+            AuthorityKind::Etcd => (Box::new(Etcd::default()), None),
+            AuthorityKind::Store => (Box::new(StoreAlone), name),
+            AuthorityKind::Launcher(run) => (Box::new(Launcher(run)), name),
+            AuthorityKind::Hosts(_) => (Box::new(Disks { must_be_read: true }), name),
+            AuthorityKind::Disk => (Box::new(Disks { must_be_read: false }), name),
+        };
         Self {
-            etcd: Etcd::default(),
-            store: Store::new(cx.out.unique()),
+            own,
+            store: Store::new(name),
             new_run: RunId(cx.out.unique()),
             witnesses: Witnesses::default(),
             floor: Time::ZERO,
@@ -59,7 +69,7 @@ impl Session {
 
     /// What commits are waiting for, if it is the authority.
     pub fn holdup(&self) -> Option<String> {
-        self.etcd.failure().map(|why| format!("etcd answers ({why})")).or(self.holdup.clone())
+        self.own.failure().map(|(why, _)| format!("etcd answers ({why})")).or(self.holdup.clone())
     }
 
     /// Takes the epoch as far towards its next line as the authority allows.
@@ -67,8 +77,7 @@ impl Session {
         let outcome = self.commit(epoch, followers, cx);
         self.holdup = if let Err(Holdup::Until(what)) = &outcome { Some(what.clone()) } else { None };
         let step = outcome.unwrap_or(Step::Nothing);
-        epoch.lacks_etcd_lease =
-            cx.config.authority == AuthorityKind::Etcd && !self.etcd.grants_lease(epoch.plan.epoch, cx);
+        epoch.lacks_lease = (!self.own.grants_lease(epoch, cx)).then_some(Lessor::Etcd);
         self.renew_store_lease(epoch, cx)
             .map_or_else(|later| Step::Overtaken(later, " in --store"), |()| step)
     }
@@ -82,10 +91,7 @@ impl Session {
         let knowledge = &cx.me.voter.knowledge;
         let is_first_reading = knowledge.caught_up.is_empty() || knowledge.synced.is_none();
         let latest = match epoch.standing {
-            Standing::MayCommit(_) if cx.config.authority == AuthorityKind::Etcd => {
-                self.etcd.latest(epoch, cx)?
-            }
-            Standing::MayCommit(latest) => latest,
+            Standing::MayCommit(known) => self.own.confirm(known, epoch, cx)?,
             _ if is_first_reading => self.read(epoch, true, followers, cx)?,
             // From then on, hosts outside the epoch count only if they must. Their records may be of work that it would have to redo.
             _ => self.read(epoch, false, followers, cx).or_else(|_| self.read(epoch, true, followers, cx))?,
@@ -104,21 +110,17 @@ impl Session {
                 in_store: cx.config.shared_store.then_some(self.store.run),
                 ..latest
             };
-            self.etcd.former_ids.extend(heard.memory.ids_in_etcds());
             epoch.standing = Standing::MayResume(latest);
             self.check_synced(epoch, latest.run, &heard, cx)?;
             epoch.standing = Standing::MayCommit(latest);
         }
-        // etcd's answer may come once the epoch has recorded a later checkpoint.
-        let taken = self.etcd.taken(epoch.plan.epoch).filter(|&it| epoch.committed.as_ref() != Some(it));
-        let Some(commit) = taken.or(epoch.next_commit(cx.config)).cloned() else { return Ok(Step::Nothing) };
         // The store is asked alongside etcd, so that the line need not wait for one after the other.
-        if cx.config.shared_store && taken.is_none() && self.etcd.is_ready(cx) {
-            self.store.ask(epoch.plan.epoch, commit.time(), true, cx);
+        if let Some(next) =
+            epoch.next_commit(cx.config).filter(|_| cx.config.shared_store && self.own.is_ready(epoch, cx))
+        {
+            self.store.ask(epoch.plan.epoch, next.time(), true, cx);
         }
-        if cx.config.authority == AuthorityKind::Etcd {
-            self.etcd.raise(&commit, epoch, cx)?;
-        }
+        let Some(commit) = self.own.take(epoch, cx) else { return Ok(Step::Nothing) };
         epoch.note_committed(commit, cx.config);
         Ok(Step::Committed)
     }
@@ -134,27 +136,20 @@ impl Session {
         let began = *self.reading_since.get_or_insert(cx.now);
         let in_store = &self.store.found;
         let heard = self.witnesses.heard(&epoch.attendance, outsiders, followers, cx);
-        heard.unless_taken_over(hosts::check(&heard, cx.config), cx)?;
-        // The plan has the records of the members and of the store.
-        let id_only = |run| Latest { run, ..Latest::default() };
-        let latest = match cx.config.authority {
-            AuthorityKind::Etcd => self.etcd.latest(epoch, cx)?,
-            AuthorityKind::Store => id_only(self.store.run),
-            AuthorityKind::Launcher(run) => id_only(run),
-            own @ (AuthorityKind::Hosts(_) | AuthorityKind::Disk) => {
-                id_only(heard.memory.run_under(own).unwrap_or(self.new_run))
-            }
-        };
+        heard.unless_taken_over(hosts::check(&heard, self.own.disks_to_read(cx.config), cx.config), cx)?;
+        let on_disks = || heard.memory.run_under(cx.config.authority).unwrap_or(self.new_run);
+        let otherwise = if cx.config.shared_store { self.store.run } else { on_disks() };
+        let latest = self.own.read(otherwise, epoch, &heard, cx)?;
         // Once all members have begun, none of them can have worked elsewhere since it listed its disk.
         epoch.processes.as_ref().ok_or(Holdup::Pending)?;
         let found = in_store.keys().copied().chain([latest.run]).collect();
         heard.unless_taken_over(take_over::check(&heard.memory, &heard, &found, cx.config), cx)?;
-        let unheard = heard.unheard_at_start(cx.config);
+        let unheard = heard.unheard_at_start(self.own.listeners(&heard, cx.config), cx.config);
         // A host outside the epoch may be the one that knows better.
         if !outsiders && !unheard.is_empty() {
             return Err(Holdup::Pending);
         }
-        heard.check_listened(began, cx)?;
+        heard.check_listened(&unheard, began, cx)?;
         if !unheard.is_empty() && epoch.standing.latest().is_none() {
             let names = name_some(&unheard);
             cx.out.notice(format!(
@@ -191,8 +186,9 @@ impl Session {
         }
         let (id, is_commit) = (epoch.plan.epoch, epoch.committed.is_some());
         let time = epoch.committed.as_ref().map_or(epoch.plan.floor, |commit| commit.time());
-        epoch.lacks_store_lease = !self.store.allows(id, time, is_commit, cx)?;
-        let needs_next = epoch.lacks_store_lease || epoch.lacks_etcd_lease && self.store.is_running_out(cx);
+        let is_lacking = !self.store.allows(id, time, is_commit, cx)?;
+        let needs_next = is_lacking || epoch.lacks_lease.is_some() && self.store.is_running_out(cx);
+        epoch.lacks_lease = epoch.lacks_lease.or(is_lacking.then_some(Lessor::Store));
         if needs_next && epoch.standing.latest().is_some() && !epoch.have_all_printed() {
             self.store.ask(id, time, is_commit, cx);
         }

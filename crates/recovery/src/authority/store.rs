@@ -7,13 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use warpsim_catalog::{EpochId, RunId};
+use warpsim_catalog::{EpochId, Inventory, RunId};
 use warpsim_model::Time;
 
-use super::{AuthorityKind, Mark, Marks};
+use super::{Authority, Mark, Marks};
 use crate::context::Context;
-use crate::leader::followers::Followers;
+use crate::followers::Followers;
 use crate::{Action, FormerNames, timeouts};
+
+/// The store, where the run has no etcd. All that it is asked is asked with an etcd too, by [`Store`].
+pub(super) struct StoreAlone;
+
+impl Authority for StoreAlone {}
 
 /// A leader's dealings with the store.
 #[derive(Default)]
@@ -25,8 +30,8 @@ pub(crate) struct Store {
     pub under_former_names: Time,
     /// The former ids that it has had its host look for.
     sought: BTreeSet<RunId>,
-    /// This leader's name.
-    name: u64,
+    /// This leader's name, unless an etcd keeps the lines of all leaders in order.
+    name: Option<u64>,
     /// The request that is under way, with the real clock and the running time as it was sent.
     asking: Option<(Mark, Duration, Duration)>,
     /// The last that was answered, with the latest time in the store, and the end of its lease by the real clock.
@@ -41,7 +46,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(name: u64) -> Self {
+    pub fn new(name: Option<u64>) -> Self {
         Self { name, ..Self::default() }
     }
 
@@ -54,9 +59,11 @@ impl Store {
         (self.sought != known).then(|| FormerNames { ids: self.sought.clone(), floor: floor() })
     }
 
-    /// The latest time that the store has told of. It may have no record of that commit.
-    pub fn latest_mark(&self) -> Time {
-        self.answered.map_or(Time::ZERO, |(_, latest, _)| latest).max(self.under_former_names)
+    /// Returns the listing with the latest time that the store has told of. It may have no record of that commit.
+    pub fn hear_listing(&mut self, listed: Inventory, run: RunId, found: BTreeMap<RunId, Time>) -> Inventory {
+        (self.run, self.found) = (run, found);
+        let marked = self.answered.map_or(Time::ZERO, |(_, latest, _)| latest);
+        Inventory { recorded: listed.recorded.max(marked).max(self.under_former_names), ..listed }
     }
 
     /// Whether the lease would end before another could be had.
@@ -77,8 +84,7 @@ impl Store {
     pub fn ask(&mut self, epoch: EpochId, time: Time, is_commit: bool, cx: &mut Context) {
         let is_due = cx.now >= self.next_mark && (!is_commit || cx.now >= self.others_end);
         if is_due && self.asking.is_none_or(|(mark, ..)| mark.epoch != epoch) {
-            let author = if cx.config.authority == AuthorityKind::Etcd { 0 } else { self.name };
-            let mark = Mark { epoch, time, author };
+            let mark = Mark { epoch, time, author: self.name.unwrap_or(0) };
             self.asking = Some((mark, cx.out.lease.clock, cx.now));
             cx.out.act(Action::MarkStore(mark));
         }
@@ -96,7 +102,7 @@ impl Store {
         let took = cx.now - since;
         let allowance = took.min(std::mem::replace(&mut self.answer_time, took) * 2);
         // A line needs the site's etcd's lease at the same moment, so this one must last until it is renewed.
-        let allowance = allowance * if cx.config.authority == AuthorityKind::Etcd { 2 } else { 1 };
+        let allowance = allowance * if self.name.is_none() { 2 } else { 1 };
         self.answered = Some((mark, latest, clock + allowance + timeouts::STORE_LEASE));
         // Or two leaders that can't reach each other would each keep the other from printing.
         if latest > mark.time {

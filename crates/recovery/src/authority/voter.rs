@@ -72,11 +72,14 @@ impl Voter {
         }
     }
 
-    /// A launcher that has caught up itself knows every commit that this host's disk may have lost.
-    pub fn catch_up_from_launcher(&mut self, run: RunId, last_commit: Time) {
+    /// A launcher that has caught up itself knows every commit that this host's disk may have lost. Returns its last, if it is the authority.
+    pub fn hear_launcher(&mut self, last_commit: Option<Time>, config: &Config) -> Option<Time> {
+        self.knowledge.has_listened |= last_commit > Some(Time::ZERO);
+        let (Some(time), AuthorityKind::Launcher(run)) = (last_commit, config.authority) else { return None };
         if self.knowledge.caught_up.insert(run) {
-            self.knowledge.launchers_commit = last_commit;
+            self.knowledge.launchers_commit = time;
         }
+        Some(time)
     }
 
     pub fn note_synced(&mut self, run: RunId) {

@@ -10,11 +10,11 @@ use std::time::Duration;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::{AuthorityKind, Holdup, Knowledge, Memory};
+use super::{Holdup, Knowledge, Memory};
+use crate::attendance::Attendance;
 use crate::context::Context;
+use crate::followers::Followers;
 use crate::host_names::name_some;
-use crate::leader::attendance::Attendance;
-use crate::leader::followers::Followers;
 use crate::message::Status;
 use crate::{Config, HostId, timeouts};
 
@@ -31,7 +31,7 @@ struct Word {
 
 /// Some voters whose word is good.
 #[derive(Default)]
-pub(super) struct Heard<'w> {
+pub(crate) struct Heard<'w> {
     pub hosts: BTreeMap<HostId, &'w Knowledge>,
     /// The latest commit that any of them knows of, unless it is a member. The plan has the members' own.
     pub floor: Time,
@@ -114,14 +114,8 @@ impl Heard<'_> {
 
     /// The listed hosts that a run which has just started has yet to hear. Any authority may have been rolled back, or be new to
     /// the run, so any of them may know of a later commit. A few hosts that have outlived the last start do not make up for them.
-    pub fn unheard_at_start(&self, config: &Config) -> Vec<HostId> {
-        let all = match config.authority {
-            // These wait for every disk that could matter, however long that takes.
-            AuthorityKind::Disk | AuthorityKind::Hosts(_) => 0,
-            AuthorityKind::Launcher(_) => config.host_count(),
-            AuthorityKind::Etcd | AuthorityKind::Store => self.hosts.len(),
-        };
-        let is_starting = self.count_listened() * 2 < all;
+    pub fn unheard_at_start(&self, listeners: usize, config: &Config) -> Vec<HostId> {
+        let is_starting = self.count_listened() * 2 < listeners;
         config.hosts().filter(|host| is_starting && !self.hosts.contains_key(host)).collect()
     }
 
@@ -130,8 +124,7 @@ impl Heard<'_> {
     }
 
     /// Gives those their time. If the run's age is that of an earlier start, it counts from when this leader `began` to wait.
-    pub fn check_listened(&self, began: Duration, cx: &Context) -> Result<(), Holdup> {
-        let unheard = self.unheard_at_start(cx.config);
+    pub fn check_listened(&self, unheard: &[HostId], began: Duration, cx: &Context) -> Result<(), Holdup> {
         let waited = if self.count_listened() == 0 { cx.out.age } else { cx.now - began };
         if unheard.is_empty()
             || waited >= timeouts::LISTENING
@@ -139,7 +132,7 @@ impl Heard<'_> {
         {
             return Ok(());
         }
-        let (names, limit) = (name_some(&unheard), timeouts::LISTENING.as_secs());
+        let (names, limit) = (name_some(unheard), timeouts::LISTENING.as_secs());
         Err(Holdup::Until(format!(
             "all listed hosts have answered, or have had {limit} s to ({names} may know of a later commit)"
         )))

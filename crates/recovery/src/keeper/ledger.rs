@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, EpochId, Inventory, PieceRange, find_rows};
 
 use super::{Files, Purpose, Transfer};
-use crate::leader::attendance::Attendance;
-use crate::leader::followers::Followers;
+use crate::attendance::Attendance;
+use crate::followers::Followers;
 use crate::message::Activity;
 use crate::parts::Receipt;
 use crate::replicas::Placement;

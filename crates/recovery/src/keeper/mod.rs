@@ -26,9 +26,9 @@ pub use token::Token;
 use warpsim_catalog::{CheckpointId, Inventory, Retention};
 use warpsim_model::Time;
 
+use crate::attendance::Attendance;
 use crate::context::Context;
-use crate::leader::attendance::Attendance;
-use crate::leader::followers::Followers;
+use crate::followers::Followers;
 use crate::message::Work;
 use crate::sickness::eviction::Evictions;
 use crate::{Config, HostId, Plan, timeouts};

@@ -5,8 +5,8 @@ use std::mem::discriminant;
 
 use super::{Leader, Phase};
 use crate::context::Context;
-use crate::leader::epoch::Epoch;
-use crate::leader::followers::Followers;
+use crate::epoch::Epoch;
+use crate::followers::Followers;
 use crate::sickness::eviction::Offender;
 use crate::sickness::suspects::Suspects;
 use crate::{Config, Ending, Failure, HostId, timeouts};

@@ -1,14 +1,8 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
-pub(crate) mod attendance;
 mod blame;
 mod departures;
-pub(crate) mod epoch;
-pub(crate) mod followers;
-mod migration;
 mod orders;
-pub(crate) mod slowdown;
-mod spares;
 mod supervision;
 mod view_change;
 mod waiting;
@@ -22,9 +16,9 @@ use warpsim_partition::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;
+use crate::epoch::{Epoch, Quorum};
+use crate::followers::{Follower, Followers};
 use crate::keeper::Keeper;
-use crate::leader::epoch::{Epoch, Quorum};
-use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
 use crate::lease::Lease;
@@ -188,13 +182,11 @@ impl Leader {
     /// Takes note of an answer from the shared store or from etcd.
     pub fn handle(&mut self, input: Input, cx: &mut Context) {
         match (input, &mut self.phase) {
-            (Input::StoreListed(of, mut store, run, found), Phase::ViewChange(view)) if of == view.epoch => {
-                store.recorded = store.recorded.max(self.authority.store.latest_mark());
-                (self.authority.store.run, self.authority.store.found) = (run, found);
-                view.store = Some(store)
+            (Input::StoreListed(of, store, run, found), Phase::ViewChange(view)) if of == view.epoch => {
+                view.store = Some(self.authority.store.hear_listing(store, run, found))
             }
             (Input::StoreMarked(mark, marks), _) => self.authority.store.hear_answer(mark, marks, cx),
-            (Input::Proposed(request, answer), _) => self.authority.etcd.hear_answer(request, answer, cx),
+            (Input::Proposed(request, answer), _) => self.authority.own.hear_answer(request, answer, cx),
             _ => {}
         }
     }
@@ -263,7 +255,7 @@ impl Leader {
         self.needs_paused_hosts = self.lacks_steady_hosts(cx.config);
         self.answers.review(cx);
         self.release_needed_hosts(cx);
-        let why = if self.authority.etcd.fails_only_here(&self.followers) {
+        let why = if self.authority.own.fails_only_here(&self.followers) {
             "it can't reach etcd"
         } else if self.has_lost_launcher(cx) {
             "the launcher can't reach it"
@@ -376,7 +368,7 @@ impl Leader {
 }
 
 fn say_too_few(members: usize, cx: &mut Context) {
-    let need = match cx.config.needs_majority() && !cx.config.is_majority(members) {
+    let need = match cx.config.authority.needs_majority() && !cx.config.is_majority(members) {
         true => "most of the hosts",
         false => "copies on three machines, and in two racks if there are several",
     };

@@ -5,18 +5,12 @@ use std::time::Duration;
 use warpsim_catalog::CommitDelta;
 
 use super::{Leader, Phase};
-use crate::message::{Activity, Claim, Heartbeat, Orders, Participation, Term};
-use crate::{AuthorityKind, Config, HostId};
+use crate::message::{Activity, Claim, Heartbeat, Orders, Participation};
+use crate::{Config, HostId};
 
 impl Leader {
     pub fn claim(&self, config: &Config) -> Claim {
-        let granted =
-            self.authority.etcd.state.as_ref().filter(|state| state.members.first() == Some(&config.me));
-        let term = match config.authority {
-            AuthorityKind::Etcd => granted.map(|state| Term { has_majority: true, number: state.number }),
-            _ => self.term,
-        };
-        Claim { term, is_experienced: self.is_experienced }
+        Claim { term: self.authority.own.term(self.term, config), is_experienced: self.is_experienced }
     }
 
     pub fn orders(&self, now: Duration, config: &Config) -> Orders {
@@ -24,7 +18,7 @@ impl Leader {
             claim: self.claim(config),
             reach: self.answers.reach,
             needs_paused_hosts: self.needs_paused_hosts,
-            probe_etcd: self.authority.etcd.has_long_failed(now),
+            probe_etcd: self.authority.own.has_long_failed(now),
             evictions: self.evictions.digest(),
             penalty: self.evictions.penalty(config.me),
             failure_counts: self.policy.failure_counts.clone(),
@@ -39,9 +33,7 @@ impl Leader {
                 stage: epoch.stage,
                 is_relayed: epoch.is_relayed(now),
                 latest: epoch.standing.latest(),
-                may_print: epoch.standing.latest().is_some()
-                    && !epoch.lacks_etcd_lease
-                    && !epoch.lacks_store_lease,
+                may_print: epoch.standing.latest().is_some() && epoch.lacks_lease.is_none(),
                 is_durable: epoch.is_durable(),
                 lease_requests: epoch.lease_requests.0,
                 to_record: epoch.recording.as_ref().map(|commit| commit.checkpoint),

@@ -5,11 +5,11 @@ use warpsim_catalog::CommitDelta;
 use super::{Leader, Phase};
 use crate::authority::Step;
 use crate::context::Context;
+use crate::epoch::{Lessor, Migration};
 use crate::keeper::RowsAreGone;
-use crate::leader::epoch::Migration;
 use crate::sickness::failure_policy::FailureCounts;
 use crate::sickness::suspects::Suspects;
-use crate::{AuthorityKind, Ending, Failure, timeouts};
+use crate::{Ending, Failure, timeouts};
 
 impl Leader {
     pub(super) fn supervise(&mut self, is_review: bool, cx: &mut Context) -> Result<(), Ending> {
@@ -61,11 +61,9 @@ impl Leader {
             // A commit is announced before the epoch that made it may be left.
             Step::Committed => return Ok(()),
             Step::Overtaken(time, place) => {
-                let advice = match cx.config.authority {
-                    AuthorityKind::Etcd | AuthorityKind::Store => {
-                        " (if those were another run of this scenario, give this one a --run-name)"
-                    }
-                    _ => "",
+                let advice = match cx.config.authority.needs_majority() {
+                    true => "",
+                    false => " (if those were another run of this scenario, give this one a --run-name)",
                 };
                 cx.out.notice(format!(
                     "other hosts have committed {time}{place}, so these begin again to catch up{advice}"
@@ -97,9 +95,9 @@ impl Leader {
         let stop = epoch.plan.stop(cx.config.until);
         // Ending prints that commit, which another start may have passed. A store is waited for longer than etcd.
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            if epoch.have_all_printed() || !(epoch.lacks_store_lease || epoch.lacks_etcd_lease) {
+            if epoch.have_all_printed() || epoch.lacks_lease.is_none() {
                 return Err(Ending::Reached(commit));
-            } else if !epoch.lacks_etcd_lease {
+            } else if epoch.lacks_lease == Some(Lessor::Store) {
                 return Ok(());
             }
         }
@@ -108,8 +106,8 @@ impl Leader {
         let waited = cx.now - cx.me.reached_stop_at.unwrap_or(cx.now);
         let is_overdue = is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch || waited >= in_all;
         if is_overdue {
-            let why = match (self.authority.etcd.failure(), self.authority.holdup()) {
-                (Some(why), _) => format!("etcd does not answer: {why}"),
+            let why = match (self.authority.own.failure(), self.authority.holdup()) {
+                (Some((why, _)), _) => format!("etcd does not answer: {why}"),
                 (None, Some(what)) => format!("no commit is announced until {what}"),
                 (None, None) => "too few hosts are left".into(),
             };

@@ -9,7 +9,7 @@ use warpsim_model::Time;
 
 use crate::authority::Session;
 use crate::context::Context;
-use crate::leader::followers::Followers;
+use crate::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
 use crate::sickness::eviction::Evictions;
@@ -140,8 +140,7 @@ impl ViewChange {
         let config = cx.config;
         let known = followers.values().map(|follower| follower.status.floor).max();
         let Some(until) = config.until.filter(|&until| known <= Some(until)) else { return Ok(true) };
-        let state = authority.etcd.state.as_ref();
-        let in_etcd = state.and_then(|state| state.commit.as_ref()).map(|commit| commit.time());
+        let in_etcd = authority.own.last_commit().map(|commit| commit.time());
         let in_store = self.store.as_ref().map(|store| store.recorded);
         let are_enough =
             config.are_most(followers.keys().copied()) && config.can_commit(followers.keys().copied());
@@ -230,9 +229,8 @@ impl ViewChange {
         let disks = reports.iter().map(|(&host, report)| (Some(host), &report.inventory));
         let inventories = Vec::from_iter(disks.chain(self.store.iter().map(|store| (None, store))));
         let commits = inventories.iter().flat_map(|(_, inventory)| &inventory.commits);
-        let committed = authority.etcd.state.as_ref().and_then(|state| state.commit.as_ref());
         let latest = commits.max_by_key(|commit| commit.checkpoint).cloned();
-        let in_etcd = committed.map(|commit| (commit.time(), commit.totals));
+        let in_etcd = authority.own.last_commit().map(|commit| (commit.time(), commit.totals));
         let latest_totals = latest
             .iter()
             .map(|commit| (commit.time(), commit.totals))

@@ -7,9 +7,9 @@ use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
 use crate::context::Context;
+use crate::epoch::{Epoch, Lessor};
+use crate::followers::Followers;
 use crate::host_names::name_some;
-use crate::leader::epoch::Epoch;
-use crate::leader::followers::Followers;
 use crate::leader::view_change::ViewChange;
 use crate::message::{Activity, Work};
 use crate::{HostId, timeouts};
@@ -86,10 +86,12 @@ impl Epoch {
             let hosts =
                 self.attendance.hosts().filter(|&host| !cx.out.lease.is_granted_by_follower(host, cx.config));
             Some(of_epoch("answer soon enough for a lease", hosts.collect()))
-        } else if is_printing && self.lacks_etcd_lease {
-            Some(of_epoch("hear from etcd soon enough for a lease", vec![self.plan.leader]))
-        } else if is_printing && self.lacks_store_lease {
-            Some(of_epoch("get a lease from the shared store", vec![self.plan.leader]))
+        } else if is_printing && let Some(lessor) = self.lacks_lease {
+            let task = match lessor {
+                Lessor::Etcd => "hear from etcd soon enough for a lease",
+                Lessor::Store => "get a lease from the shared store",
+            };
+            Some(of_epoch(task, vec![self.plan.leader]))
         } else if is_printing && self.uncommitted(cx.config).is_some() {
             let time = self.committed.as_ref().map(CommitDelta::time);
             let wait = lacking("print the last line", &|work, _| work.has_printed(self.committed.as_ref()));

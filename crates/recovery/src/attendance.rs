@@ -9,12 +9,12 @@ use crate::{HostId, Plan};
 
 pub(crate) struct Attendance {
     /// Each host that counts, with its incarnation.
-    pub(super) counted: BTreeMap<HostId, u64>,
-    pub(super) invited: BTreeMap<HostId, Invitation>,
+    pub counted: BTreeMap<HostId, u64>,
+    pub invited: BTreeMap<HostId, Invitation>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Invitation {
+pub(crate) struct Invitation {
     pub incarnation: u64,
     /// The last checkpoint that had been ordered to be recorded before the host was seen to have begun.
     pub missed: Option<Time>,

@@ -1,6 +1,10 @@
 //! The leader's view of a running epoch. Each checkpoint is stored on three disks, then recorded by every
 //! member, then raised in the authority, and only then announced.
 
+mod migration;
+pub(crate) mod slowdown;
+mod spares;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +13,15 @@ use warpsim_catalog::Totals;
 use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_model::Time;
 
-use crate::authority::Latest;
+use crate::attendance::Attendance;
 use crate::context::Context;
+use crate::epoch::slowdown::SlowdownMeter;
+use crate::followers::Followers;
 use crate::keeper::Keeper;
-use crate::leader::attendance::Attendance;
-use crate::leader::followers::Followers;
-use crate::leader::slowdown::SlowdownMeter;
-use crate::message::{Activity, Measurements, Stage, Work};
+use crate::message::{Activity, Latest, Measurements, Stage, Work};
 use crate::parts::{Encoded, Part, Receipt};
 use crate::sickness::slow_hosts::SlowHostDetector;
-use crate::{Action, AuthorityKind, Config, Failure, HostId, Member, Pids, Plan, timeouts};
+use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, timeouts};
 
 /// The interval between checkpoints is this many times the cost of one. A lone machine fails far less often.
 const INTERVAL_OVER_COST: u32 = 13;
@@ -50,11 +53,8 @@ pub(crate) struct Epoch {
     leases_end: Duration,
     /// See [`Orders::lease_requests`](crate::message::Orders). With the time before which there is no other.
     pub lease_requests: (u32, Duration),
-
-    /// Whether it may print nothing until the site's etcd has been asked again.
-    pub lacks_etcd_lease: bool,
-    /// Likewise for the shared store.
-    pub lacks_store_lease: bool,
+    /// Who must be asked again before it may print anything.
+    pub lacks_lease: Option<Lessor>,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -131,6 +131,13 @@ impl Standing {
     }
 }
 
+/// What grants leases, beside the hosts.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Lessor {
+    Etcd,
+    Store,
+}
+
 /// What every member has printed.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Printed {
@@ -171,9 +178,7 @@ impl Epoch {
             awaits_leases: true,
             leases_end: now,
             lease_requests: (0, now),
-
-            lacks_etcd_lease: config.authority == AuthorityKind::Etcd,
-            lacks_store_lease: config.shared_store,
+            lacks_lease: None,
             slowdown: SlowdownMeter::default(),
             inherited_cost: None,
             slow_hosts: SlowHostDetector::default(),
@@ -353,7 +358,7 @@ impl Epoch {
     /// The commit that the authority is to take now, once no host can still print an earlier line.
     pub fn next_commit(&self, config: &Config) -> Option<&CommitDelta> {
         // A launcher keeps lines in order by itself. But commits must not come faster than their leases from a store or an etcd.
-        let is_strict = config.needs_leases() || config.shared_store || self.lacks_etcd_lease;
+        let is_strict = config.needs_leases() || config.shared_store || self.lacks_lease.is_some();
         let needed = if is_strict { Printed::All } else { Printed::Resumed };
         let commit = self.uncommitted(config).filter(|_| !self.keeper.holds_up_commits());
         commit.filter(|_| self.printed >= needed && !self.awaits_leases)

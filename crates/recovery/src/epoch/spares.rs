@@ -1,16 +1,16 @@
 //! Spares come and go within an epoch.
 //!
-//! At first the plan's members [count](super::attendance). One that the plan does not need is *dropped* when it is lost, as long as the rest are
+//! At first the plan's members [count](crate::attendance). One that the plan does not need is *dropped* when it is lost, as long as the rest are
 //! enough to commit. A spare that comes later is *invited*, and records checkpoints like the others. It counts once it has
 //! recorded one along with all that do. Those were then still in the epoch, so no other can have committed meanwhile.
 
 use warpsim_catalog::CommitDelta;
 use warpsim_model::Time;
 
+use crate::attendance::Invitation;
 use crate::context::Context;
-use crate::leader::attendance::Invitation;
-use crate::leader::epoch::{Epoch, Quorum, Standing};
-use crate::leader::followers::{Follower, Followers};
+use crate::epoch::{Epoch, Quorum, Standing};
+use crate::followers::{Follower, Followers};
 use crate::message::{Activity, Work, WorkLimit};
 use crate::sickness::eviction::Evictions;
 use crate::{Failure, HostId, timeouts};

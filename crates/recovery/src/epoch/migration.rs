@@ -8,8 +8,8 @@ use warpsim_balance::{Resize, Sharing};
 use warpsim_partition::Load;
 
 use crate::context::Context;
-use crate::leader::epoch::{Epoch, Migration};
-use crate::leader::followers::Followers;
+use crate::epoch::{Epoch, Migration};
+use crate::followers::Followers;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::{Announcement, Move, timeouts};
 

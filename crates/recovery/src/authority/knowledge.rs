@@ -1,4 +1,4 @@
-//! What a leader learns of the run's past, from the authority and from the hosts.
+//! What a host tells its leader of the run's past.
 
 use std::collections::BTreeSet;
 
@@ -8,27 +8,6 @@ use warpsim_model::Time;
 
 use super::Memory;
 
-/// What an authority holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Latest {
-    pub run: RunId,
-    /// It may leave out what the epoch's plan knows already.
-    pub time: Time,
-    /// Its [generation](Memory::generation_of). The leader adds that, from what the disks remember.
-    pub generation: u32,
-    /// The run's id in its store, if it has one. The leader adds that too.
-    pub in_store: Option<RunId>,
-}
-
-/// Why there is no answer yet.
-pub(super) enum Holdup {
-    /// One is on its way.
-    Pending,
-    /// What must happen first, in words for the user.
-    Until(String),
-}
-
-/// What a host tells its leader of the run's past.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Knowledge {
     /// What the folders on its disk remember.
