@@ -10,11 +10,12 @@
 //! Messages carry the sender's state, not changes to it, and are repeated as heartbeats. So any of them
 //! may be lost.
 //!
-//! Each folder uses only those after it: `leader`, `authority`, `epoch`, `keeper`, `sickness`.
+//! Each folder uses only those after it: `leader`, `authority`, `epoch`, `keeper`, `participant`, `sickness`, `past`.
 
 mod announcement;
 mod attendance;
 mod authority;
+mod batch;
 mod config;
 mod context;
 mod crowding;
@@ -33,8 +34,10 @@ mod node;
 mod outbox;
 mod participant;
 mod parts;
+mod past;
 mod pauses;
 mod plan;
+mod reach;
 mod relay;
 mod replicas;
 mod roster;
@@ -43,15 +46,17 @@ mod sickness;
 mod silence;
 mod succession;
 pub mod timeouts;
+mod token;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
-pub use authority::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
+pub use batch::{Batch, Files, Purpose, Transfer};
 pub use config::{COPIES, Config, ProcessorTimes, Spread};
 pub use io::{Action, FormerNames, Input};
-pub use keeper::{Batch, Files, Purpose, Token, Transfer};
 pub use message::{Message, Stored};
 pub use node::Node;
+pub use past::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
 pub use plan::{Member, Origin, Plan};
 pub use roster::{Location, Roster, RosterVersion};
 pub use sickness::failure_policy::Failure;
+pub use token::Token;
 pub use warpsim_catalog::HostId;

@@ -9,10 +9,10 @@ use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange,
 use warpsim_model::Time;
 use warpsim_partition::Load;
 
-use crate::authority::Knowledge;
-use crate::keeper::Progress;
+use crate::batch::Progress;
 use crate::lease::LeaseTimes;
 use crate::parts::{Part, Receipt};
+use crate::past::Knowledge;
 use crate::plan::History;
 use crate::sickness::eviction::{Evictions, Penalty};
 use crate::sickness::failure_policy::FailureCounts;

@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use warpsim_catalog::EpochId;
 
-use crate::authority::Knowledge;
 use crate::context::Context;
 use crate::laggards::Laggards;
 use crate::leader::Leader;
 use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Reach, Signal, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
+use crate::past::Knowledge;
 use crate::pauses::Pauses;
+use crate::reach::Candidate;
 use crate::shutdown::Shutdown;
 use crate::sickness::eviction::Penalty;
-use crate::sickness::reach::Candidate;
 use crate::silence::SilenceDetector;
 use crate::{
     Action, Config, Ending, HostId, Input, Message, Plan, ProcessorTimes, Roster, succession, timeouts,
@@ -480,7 +480,7 @@ impl Node {
     }
 
     /// Follows the leader with the greatest claim, and of several with the same, the first. One that
-    /// [reaches](crate::sickness::reach) too few hosts may be passed over.
+    /// [reaches](crate::reach) too few hosts may be passed over.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
         self.leaders

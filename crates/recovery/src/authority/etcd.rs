@@ -9,11 +9,12 @@ use std::time::Duration;
 use warpsim_catalog::{CommitDelta, EpochId, RunId};
 use warpsim_model::Time;
 
-use super::{Authority, Heard, Holdup, Proposal, RunState};
+use super::{Authority, Heard, Holdup};
 use crate::context::Context;
 use crate::epoch::Epoch;
 use crate::followers::Followers;
 use crate::message::{Latest, Term};
+use crate::past::{Proposal, RunState};
 use crate::{Action, Config, Member, Plan, timeouts};
 
 /// A leader is to blame once this many of its requests have failed after another host's has succeeded.

@@ -4,20 +4,13 @@ use std::time::Duration;
 
 use warpsim_catalog::{CommitDelta, RunId};
 
-use super::{Heard, RunState};
+use super::{Heard, Holdup};
 use crate::context::Context;
 use crate::epoch::Epoch;
 use crate::followers::Followers;
 use crate::message::{Latest, Term};
+use crate::past::RunState;
 use crate::{Config, timeouts};
-
-/// Why there is no answer yet.
-pub(crate) enum Holdup {
-    /// One is on its way.
-    Pending,
-    /// What must happen first, in words for the user.
-    Until(String),
-}
 
 /// The methods that are provided suit an authority which has each commit from the members' records, and is asked nothing.
 pub(crate) trait Authority {

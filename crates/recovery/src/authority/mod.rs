@@ -6,23 +6,13 @@
 mod etcd;
 mod hosts;
 mod interface;
-mod kind;
-mod knowledge;
-mod memory;
 mod notice;
-mod requests;
 mod session;
 mod store;
 mod take_over;
-mod voter;
 mod witnesses;
 
-use interface::{Authority, Holdup};
-pub use kind::{AuthorityKind, HostsFile};
-pub(crate) use knowledge::Knowledge;
-pub use memory::{Memory, Note};
+use interface::Authority;
 pub(crate) use notice::HoldupNotice;
-pub use requests::{Mark, Marks, Proposal, RunState};
 pub(crate) use session::{Session, Step};
-pub(crate) use voter::Voter;
-use witnesses::Heard;
+use witnesses::{Heard, Holdup};

@@ -10,13 +10,14 @@ use super::etcd::Etcd;
 use super::hosts::{Disks, Launcher};
 use super::store::{Store, StoreAlone};
 use super::witnesses::Witnesses;
-use super::{Authority, AuthorityKind, Heard, Holdup, hosts, take_over};
+use super::{Authority, Heard, Holdup, hosts, take_over};
 use crate::HostId;
 use crate::context::Context;
 use crate::epoch::{Epoch, Lessor, Standing};
 use crate::followers::Followers;
 use crate::host_names::name_some;
 use crate::message::{Latest, Status};
+use crate::past::AuthorityKind;
 
 pub(crate) struct Session {
     pub own: Box<dyn Authority + Send>,

@@ -10,9 +10,10 @@ use std::time::Duration;
 use warpsim_catalog::{EpochId, Inventory, RunId};
 use warpsim_model::Time;
 
-use super::{Authority, Mark, Marks};
+use super::Authority;
 use crate::context::Context;
 use crate::followers::Followers;
+use crate::past::{Mark, Marks};
 use crate::{Action, FormerNames, timeouts};
 
 /// The store, where the run has no etcd. All that it is asked is asked with an etcd too, by [`Store`].

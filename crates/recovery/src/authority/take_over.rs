@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::memory::{Note, Run};
-use super::{AuthorityKind, Heard, HostsFile, Memory};
+use super::Heard;
 use crate::config::COPIES;
+use crate::past::{AuthorityKind, HostsFile, Memory, Note, Run};
 use crate::{Config, HostId};
 
 /// Checks that these hosts have read every authority that is `remembered`. `found` are the ids in those that the leader has.

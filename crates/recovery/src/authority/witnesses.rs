@@ -10,13 +10,21 @@ use std::time::Duration;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::{Holdup, Knowledge, Memory};
 use crate::attendance::Attendance;
 use crate::context::Context;
 use crate::followers::Followers;
 use crate::host_names::name_some;
 use crate::message::Status;
+use crate::past::{Knowledge, Memory};
 use crate::{Config, HostId, timeouts};
+
+/// Why there is no answer yet.
+pub(crate) enum Holdup {
+    /// One is on its way.
+    Pending,
+    /// What must happen first, in words for the user.
+    Until(String),
+}
 
 #[derive(Default)]
 pub(super) struct Witnesses(BTreeMap<HostId, Word>);

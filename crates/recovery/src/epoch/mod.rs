@@ -2,7 +2,8 @@
 //! member, then raised in the authority, and only then announced.
 
 mod migration;
-pub(crate) mod slowdown;
+mod slow_hosts;
+mod slowdown;
 mod spares;
 
 use std::sync::Arc;
@@ -15,12 +16,12 @@ use warpsim_model::Time;
 
 use crate::attendance::Attendance;
 use crate::context::Context;
+use crate::epoch::slow_hosts::SlowHostDetector;
 use crate::epoch::slowdown::SlowdownMeter;
 use crate::followers::Followers;
 use crate::keeper::Keeper;
 use crate::message::{Activity, Latest, Measurements, Stage, Work};
 use crate::parts::{Encoded, Part, Receipt};
-use crate::sickness::slow_hosts::SlowHostDetector;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, timeouts};
 
 /// The interval between checkpoints is this many times the cost of one. A lone machine fails far less often.

@@ -6,14 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::participant::Reading;
+
 /// The rate before a checkpoint is taken from this many readings at most, since a run's pace changes.
 const READINGS: usize = 10;
 
 /// A run's rate of events varies by about `1 / NOISE` anyway, so a smaller slowdown can't be measured.
 const NOISE: u32 = 4;
-
-/// A time, and how many events the whole run had committed by then.
-pub(crate) type Reading = (Duration, u64);
 
 #[derive(Default)]
 pub(crate) struct SlowdownMeter {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use warpsim_catalog::{CheckpointFileId, CheckpointId, EpochId, Inventory, PieceRange, find_rows};
 
-use super::{Files, Purpose, Transfer};
 use crate::attendance::Attendance;
+use crate::batch::{Files, Purpose, Transfer};
 use crate::followers::Followers;
 use crate::message::Activity;
 use crate::parts::Receipt;

@@ -9,24 +9,18 @@
 //! knows nothing that the disks' listings don't tell the next one. What an epoch writes itself goes to its
 //! [replicas](crate::replicas) at once, and the epoch ends if those are lost or fall short of the roster.
 
-mod batch;
-mod holder;
 mod ledger;
-mod token;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-pub(crate) use batch::Progress;
-pub use batch::{Batch, Files, Purpose, Transfer};
-pub(crate) use holder::Holder;
 pub(crate) use ledger::RowsAreGone;
 use ledger::{Ledger, Presence};
-pub use token::Token;
 use warpsim_catalog::{CheckpointId, Inventory, Retention};
 use warpsim_model::Time;
 
 use crate::attendance::Attendance;
+use crate::batch::{Batch, Progress, Purpose, Transfer};
 use crate::context::Context;
 use crate::followers::Followers;
 use crate::message::Work;

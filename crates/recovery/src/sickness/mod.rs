@@ -3,6 +3,4 @@
 pub(crate) mod eviction;
 pub(crate) mod failure_policy;
 pub(crate) mod lapses;
-pub(crate) mod reach;
-pub(crate) mod slow_hosts;
 pub(crate) mod suspects;

@@ -35,6 +35,7 @@ mod sick_racks;
 mod spares;
 mod starts;
 mod storms;
+mod succession;
 mod surroundings;
 mod unrest;
 mod workers;

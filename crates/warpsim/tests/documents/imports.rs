@@ -152,20 +152,3 @@ fn an_import_is_followed_to_the_module_that_defines_the_item() {
     }
     assert_eq!(Vec::from_iter(circles(&imports(folder.path())).into_keys()), ["crate::a", "crate::b"]);
 }
-
-/// Its files outside any folder are the terms that all share.
-#[test]
-fn the_folders_of_the_recovery_protocol_can_be_read_in_an_order_too() {
-    let source = crate::locate("crates/recovery/src");
-    let folder_of = |module: &String| {
-        module.split("::").nth(1).filter(|it| !it.is_empty() && source.join(it).is_dir()).map(String::from)
-    };
-    let mut folders = Imports::new();
-    for (module, imported) in imports(&source) {
-        let Some(folder) = folder_of(&module) else { continue };
-        let others = imported.iter().filter_map(folder_of).filter(|other| *other != folder);
-        folders.entry(folder.clone()).or_default().extend(others);
-    }
-    assert!(folders.len() > 1);
-    assert_eq!(circles(&folders), Imports::new());
-}

@@ -5,9 +5,9 @@ use std::time::Duration;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::{AuthorityKind, Knowledge, Note, Proposal};
 use crate::message::Orders;
 use crate::outbox::Outbox;
+use crate::past::{AuthorityKind, Knowledge, Note, Proposal};
 use crate::{Action, Config, HostId, timeouts};
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(crate) struct Voter {
 
 impl Config {
     /// What a host knows as it starts.
-    pub(super) fn knowledge(&self) -> Knowledge {
+    pub(crate) fn knowledge(&self) -> Knowledge {
         let (memory, launchers) = (self.memory.clone().abridged(self.authority), self.launchers.clone());
         Knowledge { memory, launchers, ..Knowledge::default() }
     }

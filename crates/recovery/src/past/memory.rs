@@ -22,7 +22,7 @@ pub struct Memory {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Run {
+pub(crate) struct Run {
     pub id: RunId,
     pub authority: AuthorityKind,
     floor: Time,
@@ -102,7 +102,7 @@ impl Memory {
     }
 
     /// What these remember together.
-    pub(super) fn of_all<'m>(memories: impl IntoIterator<Item = &'m Self>) -> Self {
+    pub(crate) fn of_all<'m>(memories: impl IntoIterator<Item = &'m Self>) -> Self {
         let mut all = Self::default();
         for memory in memories {
             all.committed = all.committed.max(memory.committed);
@@ -127,12 +127,12 @@ impl Memory {
     }
 
     /// Takes note of a commit that has been made in this run.
-    pub(super) fn note_commit(&mut self, own: RunId, commit: Time) {
+    pub(crate) fn note_commit(&mut self, own: RunId, commit: Time) {
         self.runs.retain(|run| run.id == own || run.floor >= commit);
     }
 
     /// The runs from which none is known to have taken over.
-    pub(super) fn runs(&self) -> &[Run] {
+    pub(crate) fn runs(&self) -> &[Run] {
         &self.runs
     }
 
@@ -143,7 +143,7 @@ impl Memory {
     }
 
     /// The generation of a run that has read all these.
-    pub(super) fn generation_of(&self, own: RunId) -> u32 {
+    pub(crate) fn generation_of(&self, own: RunId) -> u32 {
         let least = self.runs.iter().map(|run| run.generation.saturating_add((run.id != own).into()));
         least.fold(self.committed.1, u32::max)
     }

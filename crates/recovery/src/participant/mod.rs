@@ -1,16 +1,18 @@
 //! What every host does, the leader too: it follows the heartbeats' orders, and keeps its status up to date.
 
+mod holder;
+mod voter;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use holder::Holder;
+use voter::Voter;
 use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
 use warpsim_model::Time;
 
-use crate::authority::Voter;
 use crate::crowding::Crowding;
-use crate::epoch::slowdown::Reading;
 use crate::failure_rate::FailureRate;
-use crate::keeper::Holder;
 use crate::login::Login;
 use crate::message::{
     Activity, Heartbeat, Measurements, Orders, Participation, Relayed, Report, Stage, Status, Work,
@@ -26,6 +28,9 @@ use crate::{Action, Announcement, Config, Failure, HostId, Input, Pids, Plan, ti
 const TOLERATED_VIEW_CHANGES: u32 = 2;
 /// How many listings may wait for a disk. All else that it is to do waits behind them.
 const MOST_LISTINGS: usize = 3;
+
+/// A time, and how many events the whole run had committed by then.
+pub(crate) type Reading = (Duration, u64);
 
 #[derive(Default)]
 pub(crate) struct Participant {

@@ -3,7 +3,7 @@
 use warpsim_catalog::{Inventory, Retention};
 use warpsim_model::Time;
 
-use super::Progress;
+use crate::batch::Progress;
 use crate::message::{Heartbeat, Work};
 use crate::outbox::Outbox;
 use crate::{Action, Config};
