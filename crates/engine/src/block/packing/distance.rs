@@ -1,10 +1,24 @@
 //! Finding the earlier bytes that a line is most like.
 
-use super::{LEAST_DISTANCE, LINE, line_at, line_before};
+use super::sieve::WIDTH;
 
+pub(super) const LINE: usize = 8 * WIDTH;
+/// A line is unpacked by so many bytes at a time, which must not depend on each other.
+pub(super) const LEAST_DISTANCE: usize = WIDTH;
 /// Records of up to this size are searched for, by so many of a line's bytes.
 const REACH: usize = 512;
 const SAMPLES: usize = 32;
+
+#[inline(always)]
+pub(super) fn line_at(plain: &[u8], place: usize) -> &[u8; LINE] {
+    plain[place..].first_chunk().expect("lines are whole")
+}
+
+/// What the line at a place is compared with.
+#[inline(always)]
+pub(super) fn line_before(plain: &[u8], place: usize, distance: usize) -> &[u8; LINE] {
+    if distance == 0 { &[0; LINE] } else { line_at(plain, place - distance) }
+}
 
 /// Keeps a distance while it does about as well as it did at first, and then tries others.
 pub(super) struct Search<'a> {

@@ -12,12 +12,10 @@ mod sieve;
 
 use std::array::from_fn;
 
+use distance::{LEAST_DISTANCE, LINE, Search, line_at, line_before};
 use sieve::{Bytes, Loop, Sieve, WIDTH};
 use zerocopy::transmute;
 
-const LINE: usize = 8 * WIDTH;
-/// A line is unpacked by so many bytes at a time, which must not depend on each other.
-const LEAST_DISTANCE: usize = WIDTH;
 const HEADER: usize = 6;
 /// The most that a packed line can take.
 const WINDOW: usize = HEADER + WIDTH + LINE;
@@ -33,17 +31,6 @@ pub(super) fn unpack(mut packed: &[u8], plain: &mut Vec<u8>) -> Option<()> {
     plain.clear();
     sieve::run(Unpacking { packed: &mut packed, plain });
     packed.is_empty().then_some(())
-}
-
-#[inline(always)]
-fn line_at(plain: &[u8], place: usize) -> &[u8; LINE] {
-    plain[place..].first_chunk().expect("lines are whole")
-}
-
-/// What the line at a place is compared with.
-#[inline(always)]
-fn line_before(plain: &[u8], place: usize, distance: usize) -> &[u8; LINE] {
-    if distance == 0 { &[0; LINE] } else { line_at(plain, place - distance) }
 }
 
 #[inline(always)]
@@ -71,7 +58,7 @@ impl Loop for Packing<'_> {
     #[inline(always)]
     fn run(self, sieve: impl Sieve) {
         let Self { plain, ends, packed } = self;
-        let mut search = distance::Search::new(ends);
+        let mut search = Search::new(ends);
         let (mut masks, mut kept) = ([0; LINE / WIDTH], [0; LINE]);
         for place in (0..plain.len()).step_by(LINE) {
             let distance = search.next(plain, place);
