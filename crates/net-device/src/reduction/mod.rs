@@ -1,4 +1,4 @@
-//! Reduction and multicast in switches, for either kind of fabric. `docs/in-network.md` describes it.
+//! Reduction and multicast in switches, for either kind of fabric. `journal/in-network.md` has its rules.
 //!
 //! ```text
 //!                     root: sums          A rank's `member` sends its packets up a `tree`.
@@ -8,11 +8,10 @@
 //!       member    member   member    member
 //! ```
 
-mod aggregator;
-mod handler;
-mod lanes;
+pub(crate) mod aggregator;
+pub(crate) mod lanes;
 mod member;
 mod sums;
 
 pub use self::aggregator::Aggregator;
-pub use self::handler::handle;
+pub use crate::reducing::handle;
