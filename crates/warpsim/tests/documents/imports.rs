@@ -143,7 +143,7 @@ fn is_in_the_model_api(module: &str) -> bool {
 }
 
 /// The crates whose folders still form circles.
-const TANGLED: &[&str] = &["cluster", "net-credit", "net-workload", "recovery", "runtime", "study"];
+const TANGLED: &[&str] = &["cluster", "net-credit", "net-workload", "runtime", "study"];
 
 #[test]
 fn no_crate_has_a_circle_of_imports() {
