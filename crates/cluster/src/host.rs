@@ -1,5 +1,6 @@
 //! The protocol's thread: it feeds the node, and hands each action to whoever carries it out.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -261,8 +262,8 @@ impl Supervisor {
         let mut meter = processor_time::Meter::of_this_thread();
         let tick =
             self.host.settings.checkpoint_every.map_or(TICK, |every| (every / 4).clamp(TICK / 20, TICK));
+        let (mut backlog, mut now) = (VecDeque::new(), Instant::now());
         loop {
-            let now = Instant::now();
             // This comes first, so that the time for which it has just waited is not held against others.
             if let Some(reading) = meter.read(now - born, &self.context) {
                 self.node.handle(now - born, reading);
@@ -273,7 +274,7 @@ impl Supervisor {
             self.collector.launch = now.checked_sub(self.node.age());
             while let Some(action) = self.node.poll_action() {
                 if let Action::Exit = action {
-                    inbox.try_iter().for_each(|event| drop(self.receive(event)));
+                    backlog.into_iter().chain(inbox.try_iter()).for_each(|event| drop(self.receive(event)));
                     return Ok(self.ending.take().expect("a run ends before its hosts exit"));
                 }
                 self.perform(action, now)?;
@@ -294,9 +295,21 @@ impl Supervisor {
                     self.host.place.completion.clone(),
                 ));
             }
-            input = match inbox.recv_timeout(self.node.may_sleep().unwrap_or(tick)) {
+            // Messages that have piled up come at one reading of the clock. A leader that is short of cores would otherwise find a step
+            // due at each, and fall ever further behind.
+            let is_pile = matches!(backlog.front(), Some(Event::Input(Input::Message(..))));
+            if backlog.is_empty() {
+                backlog.extend(
+                    inbox
+                        .recv_timeout(self.node.may_sleep().unwrap_or(tick))
+                        .into_iter()
+                        .chain(inbox.try_iter()),
+                );
+            }
+            now = if is_pile { now } else { Instant::now() };
+            input = match backlog.pop_front() {
                 // It has nothing to offer the others, so it leaves without a word to them.
-                Ok(Event::OverAndChanged) if self.ending.is_none() => {
+                Some(Event::OverAndChanged) if self.ending.is_none() => {
                     return Ok(Ending::Published(Vec::new()));
                 }
                 event => event.map_or(Ok(Input::Tick), |event| self.receive(event))?,

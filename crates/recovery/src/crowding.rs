@@ -53,6 +53,12 @@ impl Crowding {
         timeouts::QUICK_HEARTBEAT * self.own().min(timeouts::MOST_CROWDING / 2)
     }
 
+    /// The time between a leader's heartbeats, or its follower's. Among many hosts, they alone could take all that a crowded leader has.
+    pub fn heartbeat_among(&self, hosts: usize) -> Duration {
+        let spared = timeouts::for_crowding(self.with_leader()) / 3 * u32::from(timeouts::are_many(hosts));
+        self.heartbeat().max(timeouts::heartbeat(hosts) + spared)
+    }
+
     pub fn advance(&mut self, clock: Duration) {
         if clock >= self.falls_at {
             (self.measured, self.falls_at) = (self.measured.saturating_sub(1), clock + timeouts::CROWDING);

@@ -30,6 +30,8 @@ pub enum Input {
     NetworkMeasured(Duration, usize),
     /// A message from another host.
     Message(HostId, Message),
+    /// That host has closed its link, so it may have died.
+    Closed(HostId),
     /// That host is not running, so there is no need to wait for its timeout.
     Gone(HostId),
     /// Answers [`Action::ListDisk`].

@@ -228,6 +228,12 @@ impl Node {
             (Input::Leave, _) => self.leave(),
             (Input::Roster(roster), _) => self.adopt(roster),
             (Input::Message(from, message), _) => self.receive(from, message),
+            // A message shows whether it has died, and among many hosts the next is far off.
+            (Input::Closed(host), &mut Role::Following(leader, _))
+                if host == leader && timeouts::are_many(self.config.size) =>
+            {
+                self.out.send(host, Body::Signal(Signal::Alive))
+            }
             (Input::Gone(host), _) => {
                 self.out.lease.note_gone(host);
                 self.laggards.settle(host);
@@ -261,7 +267,7 @@ impl Node {
         self.out.lease.length = self.participant.lease_length(&self.config);
         let is_beat = self.now >= self.next_heartbeat;
         if is_beat {
-            self.next_heartbeat = self.now + heartbeat.max(self.participant.crowding.heartbeat());
+            self.next_heartbeat = self.now + self.participant.crowding.heartbeat_among(self.config.size);
             if let Role::Leading(_) = self.role {
                 self.laggards.probe_removed(&self.config, &mut self.out);
             }
@@ -448,7 +454,6 @@ impl Node {
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
         self.participant.term = self.participant.term.max(orders.claim.term.map_or(0, |term| term.number));
-        let is_new = !self.leaders.contains_key(&from);
         self.leaders.entry(from).or_default().note(self.now, heartbeat);
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
@@ -466,13 +471,6 @@ impl Node {
             }
         } else {
             self.out.send(from, Body::Heard);
-            // If its own leader has died, the next message to that shows it, and among many hosts that is far off.
-            if is_new
-                && timeouts::are_many(self.config.size)
-                && let Role::Following(leader, _) = self.role
-            {
-                self.out.send(leader, Body::Signal(Signal::Alive));
-            }
         }
         if orders.penalty.is_some() && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);

@@ -2,6 +2,8 @@
 //! effort: a message is dropped if its link fails or is behind, so the caller must repeat what matters.
 
 use std::collections::HashMap;
+use std::io;
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -20,6 +22,8 @@ const QUEUE_LENGTH: usize = 32;
 pub enum Delivery<M> {
     /// A message from the peer.
     Message(M),
+    /// The peer has closed its link, as it does when it dies. The next message dials it again.
+    Closed,
     /// The peer could not be dialled.
     Undeliverable(DialError),
 }
@@ -98,9 +102,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
     ) {
         let PeerConnection { mut reader, mut writer } = link;
         let receiving = async {
-            while let Ok(frame) = reader.receive((self.idle_timeout)()).await
-                && let Ok(message) = postcard::from_bytes(&frame)
-            {
+            loop {
+                let frame = reader.receive((self.idle_timeout)()).await?;
+                let message = postcard::from_bytes(&frame).map_err(io::Error::other)?;
                 self.routes().insert(peer, route.clone());
                 (self.deliver)(peer, Delivery::Message(message));
             }
@@ -113,6 +117,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Messenger<M> {
                 }
             }
         };
-        tokio::select! { () = receiving => {}, () = sending => {} }
+        let ended: io::Result<()> =
+            tokio::select! { ended = receiving => ended, () = sending => Err(ConnectionReset.into()) };
+        drop(queue);
+        if ended.is_err_and(|error| matches!(error.kind(), UnexpectedEof | ConnectionReset)) {
+            (self.deliver)(peer, Delivery::Closed);
+        }
     }
 }

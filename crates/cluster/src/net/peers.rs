@@ -78,6 +78,7 @@ impl Listener {
             move || (usual + timeouts::for_crowding(host.crowding.load(Relaxed))) * timeouts::LINK_FACTOR;
         let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
             Delivery::Message(message) => inbox.tell(Input::Message(peer, message)),
+            Delivery::Closed => inbox.tell(Input::Closed(peer)),
             Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),
             // A stranger at a host's address only shows that the host is not running.
             Delivery::Undeliverable(error @ DialError::Stranger { .. }) => {

@@ -382,7 +382,7 @@ impl Epoch {
             && cx.now >= next
             && !cx.out.lease.is_granted_by_most(self.attendance.hosts(), cx.config)
         {
-            self.lease_requests = (count + 1, cx.now + timeouts::ANSWER * 2);
+            self.lease_requests = (count + 1, cx.now + timeouts::ANSWER * 2 * cx.me.crowding.own().min(4));
         }
     }
 

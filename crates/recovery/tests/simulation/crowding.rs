@@ -35,6 +35,17 @@ impl Dials {
 }
 
 impl World {
+    /// Only among many hosts does anything come of that.
+    pub fn close_links(&mut self, host: HostId) {
+        for peer in self.hosts().filter(|_| self.machines.len() > 100).collect::<Vec<_>>() {
+            if self.dials.open_at.contains_key(&[host.min(peer), host.max(peer)])
+                && self.can_connect(host, peer)
+            {
+                self.tell(peer, Input::Closed(host));
+            }
+        }
+    }
+
     fn up_to(&mut self, most: Duration) -> Duration {
         if most.is_zero() { most } else { most.mul_f64(self.random.fraction()) }
     }
@@ -179,4 +190,18 @@ fn no_host_is_evicted_for_lack_of_cores_while_most_are_crowded() {
     world.crowd(&Vec::from_iter(world.hosts()), Waits { protocol: SECOND / 8, messages: Duration::ZERO });
     world.machines[2].is_starved = true;
     assert_eq!(world.epochs_in(1), 0);
+}
+
+#[test]
+fn a_crowded_leader_of_many_hosts_sends_fewer_heartbeats() {
+    let [quiet, crowded] = [Duration::ZERO, SECOND / 2].map(|protocol| {
+        let mut world = under_way(Setup { most_working: 1, ..endless(200) });
+        world.crowd(&[HostId(0)], Waits { protocol, messages: Duration::ZERO });
+        world.progress.values_mut().for_each(|progress| progress.has_halted = true);
+        world.run_for(5 * SECOND);
+        world.has_tables = true;
+        world.run_for(20 * SECOND);
+        world.sent[&HostId(0)].0
+    });
+    assert!(crowded * 4 < quiet, "{crowded} and {quiet} messages");
 }

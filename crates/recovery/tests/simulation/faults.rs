@@ -19,6 +19,7 @@ struct Losses {
 impl World {
     /// The write in hand is torn, and those behind it are lost.
     pub fn crash(&mut self, host: HostId) {
+        self.close_links(host);
         self.log(format_args!("{host} crashes"));
         self.end_printing(host);
         let machine = &mut self.machines[host.index()];

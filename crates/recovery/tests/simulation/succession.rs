@@ -1,7 +1,7 @@
 //! A new leader calls a few hosts at first, and yet all soon follow it.
 
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input};
+use warpsim_recovery::HostId;
 
 use crate::world::{STEP, Setup, World};
 use crate::{SECOND, under_way};
@@ -15,7 +15,6 @@ fn a_thousand_hosts_follow_the_next_leader_before_their_next_heartbeats_would_sh
     let mut world = with_few_working(1000);
     for leader in (0..3).map(HostId) {
         world.crash(leader);
-        world.tell(HostId(leader.0 + 1), Input::Gone(leader));
         assert!(world.run_until(SECOND, |world| world.last_plan().leader != leader), "{leader}");
         assert_eq!(world.last_plan().members.len(), 999 - leader.index());
         assert!(world.commits_within(10 * SECOND));

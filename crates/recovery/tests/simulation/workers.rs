@@ -25,7 +25,7 @@ pub struct Runaway {
 pub struct Progress {
     pub time: Time,
     pub is_checkpoint_wanted: bool,
-    has_halted: bool,
+    pub has_halted: bool,
 }
 
 impl World {
