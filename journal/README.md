@@ -91,13 +91,14 @@ Some things that the entries take for granted:
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
 - [Packs of pieces](packs.md): small pieces of rows share a file, so a lost disk costs an old run no more than a new one.
+- [One trait for the authorities](authority-trait.md): what was merged, and why the records on a disk and `--sequential` were not.
 - [Busy is not dead](busy-hosts.md): a host that waits for cores says so and slows down, and idle hosts sleep.
 - [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
 - [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
-- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper checkpoints and loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back. The run's own etcd, which it kept, was [replaced](run-ids.md).
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).

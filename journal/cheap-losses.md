@@ -99,3 +99,69 @@ So it is nearly all the cost of a checkpoint, and the interval that this sets. A
 | Timing a checkpoint just before the next loss, where losses are regular: not built | On paper it reaches the aims, but only because the test kills at a fixed period. |
 
 A lost host's share already goes whole to a spare, if there is one. The aims still need survivors that do not go back, as above. That has become easier, since a parcel refers to nothing outside itself and so can be kept and sent again.
+
+## A cheaper checkpoint
+
+**The aims are still missed.** Three runs each on a quiet 32-core machine without AVX-512, in turn, with the four cases side by side as above and stopped at 42 s. All results were right, and nothing was computed from zero.
+
+| speed that is left, with a loss every | 10 s | 5 s | 2 s | wall time with none, s |
+| --- | --- | --- | --- | --- |
+| `5c4de069` | 0.62, 0.59, 0.68 | 0.49, 0.55, 0.51 | 0.18, 0.24, 0.22 | 20.1, 19.3, 18.3 |
+| `efa7c2f7` | 0.66, 0.67, 0.61 | 0.51, 0.58, 0.54 | 0.24, 0.28, 0.22 | 19.5, 17.9, 18.1 |
+| the aim | 0.8 | 0.65 | 0.4 | |
+
+The gain is about 0.03, and the ranges overlap. The kills come at a fixed period, so a run's figure turns on whether a checkpoint is recorded just before one or just after.
+
+Where the seconds go now, from the hosts' logs of those runs, for one loss in 5 s:
+
+| | seconds |
+| --- | --- |
+| noticing, agreeing and listing the disks (from the logs of other runs) | 0.02 |
+| reading, fetching and starting workers, until `resumed` | 0.2 to 0.4 |
+| work done again, since the last checkpoint that was recorded | 0.9 to 3 |
+| one or two checkpoints, each of which the leader measures at | 0.45 |
+| … of which the worker's pause | 0.14, and was 0.23 |
+| seven hosts in place of eight | 0.6 |
+| commits that wait for repairs | none |
+
+So copies in memory and workers that stay would still save only the second row. What counts is the cost of a checkpoint, and the interval that follows from it.
+
+### The codec
+
+A host's 24 MB are nearly all lists of records of 20 to 50 bytes. Times are for one host's share on one busy core, in a program that does nothing else.
+
+| | MB | to write, ms | to unpack, ms |
+| --- | --- | --- | --- |
+| variable-length integers, then LZ4 | 22.9 | 190 | 38 |
+| numbers of fixed width, as rollbacks use | 68.8 | 31 | |
+| … then LZ4 | 27.7 | 210 | |
+| … without zero bytes, by a count | 29.9 | | |
+| … only the bytes that differ from the last record's, with the sizes of records known, by a count | 21.7 | | |
+| … with the distance searched for, a word at a time by `pext` (`bdcdc1dc`) | 24.0 | 75 | 30 |
+| … 32 bytes at a time, by AVX-512's instructions for that (`69a9f9c5`) | 24.4 | 56 | 10 |
+| **… by AVX2's shuffles** | 23.9 | about 60 | 14 |
+
+The last was kept, since it runs on nearly any machine and the search takes most of the time either way. The search looks 512 bytes back. With 72, an Ethernet fabric's connections took 68 MB, and with 256 they took 61.
+
+| a part of a checkpoint of | LZ4: MB; ms | now: MB; ms |
+| --- | --- | --- |
+| the main job | 19.2; 160 | 20.8; 53 |
+| experts over Ethernet | 36.1; 419 | 36.5; 157 |
+| `ai-131k` after 5 µs | 24.3; 399 | 29.1; 133 |
+
+So files are up to a fifth larger. Pending events and statistics are no longer compressed at all. Those times took marked lists in bulk, which checkpoints turned out not to allow:
+
+**A bug, found by the first run with losses.** A port's credits carry a mark that means something only to the worker that made it, and their `Serialize` leaves it out. Copied in bulk and loaded by a new worker,
+a mark could pass for one of its own, and the run halted with a credit too many. It took a dozen recoveries to show. Checkpoints now take no list in bulk, and a unit test holds that.
+
+**A wrong guess:** that the pause would fall as the table says. In a real worker the lists are scattered and cold. By a profile, a checkpoint takes 43 ms to serialise, 25 to pack, 15 for pending events and 13 in copies.
+
+### The host's part
+
+That is now the larger: 0.16 s of processor time by the same profile, for three writes, three checksums and two encrypted transfers.
+
+| | |
+| --- | --- |
+| Using the last checkpoint's buffers again: kept | Faults on fresh pages were a quarter of the host's time, on a VM that hands free memory back. It was timed only together with the codec. |
+| Writing with `O_DIRECT`: not built | It saves 7 ms of 10 for each file, and a recovery would then read from the disk. |
+| A checkpoint that is only in memory, on its host and one other, between the durable ones: not built | On paper it halves the cost, and gives about 0.63 at one loss in 5 s. It needs a second kind of origin, which no record names. It is the next thing to try. |

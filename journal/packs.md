@@ -33,4 +33,7 @@ The quick way is never relied on. Whatever it does not bring is fetched piece by
 
 A listing reads each new pack's header, and that read had no deadline. Checked independently, one pack that hung on a disk that answered all else stopped every commit after a restart, where a hung piece cost 21 s.
 A listing now does without such a pack once the disk has answered 15 probes, and its pieces are copied again. A plain time limit would have taken every pack for empty whenever the whole disk paused.
-That first mend missed a launcher's hosts, which list their disks before anything probes them. A disk that has never been probed gets 30 s, and the launched run then commits after 46 s. If such a disk pauses for longer as a whole, a sound pack is passed over, which can cost work. No message names the pack yet.
+That first mend missed a launcher's hosts, which list their disks before anything probes them. A disk that has never been probed gets 30 s, and the launched run then commits after 46 s. If such a disk pauses for longer as a whole, a sound pack is passed over, which can cost work.
+
+That was a second deadline, beside the one for all other files. The store now owns that one, and a header has it too: 30 answers, or 30 s where nobody probes. The notice names the pack.
+It costs 15 s more for a hung pack. Eight headers are read at once, so that several hung packs still fit in the minute that a listing has.

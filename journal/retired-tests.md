@@ -46,3 +46,5 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `a_kept_checkpoint_outlives_the_loss…` | It counted copies of pieces by the names of files, and failed when 32 or more were copied as a pack. It now asks each store for its list. Under load, 24 of 24 runs had such a pack, and passed. Checked independently. |
 | The pages of `the_guides_show_what_their_commands_print` | `mpi.md` and `in-network.md` have become parts of `jobs.md` and `collectives.md`, with the same commands and outputs. Three guides now show exact figures where they showed none. |
 | `the_tutorial_on_extending_quotes_its_crate` | The tutorial now quotes the trait `Control` too, so a quotation may also be from that one file. Every quotation must still be of compiled code. |
+| `shards_whose_statistics_cannot_be_added_up_are_refused` | It wrote whole shards in the old format. It now adds two parts of a ledger to a real checkpoint, with the same counts and the same demand. |
+| The three unit tests of the deadline for one file, and that of computing | They moved to the store with the deadline, unchanged but for the calls' names. |
