@@ -22,13 +22,11 @@ fn a_thousand_hosts_follow_the_next_leader_before_their_next_heartbeats_would_sh
 }
 
 #[test]
-fn a_new_leader_calls_the_rest_though_none_of_its_likely_rivals_answers() {
+fn a_new_leader_calls_the_rest_though_most_that_it_has_called_follow_one_that_reaches_too_few() {
     let mut world = with_few_working(60);
-    world.hosts().take(21).filter(|&host| host != HostId(9)).for_each(|host| world.crash(host));
-    world.hosts().skip(21).for_each(|host| world.pause(host, 3 * SECOND));
-    let epochs = world.promises.plans.len();
-    assert!(world.run_until(10 * SECOND, |world| world.promises.plans.len() > epochs));
-    assert_eq!((world.last_plan().leader, world.last_plan().members.len()), (HostId(9), 40));
+    world.cuts.extend((8..60).filter(|host| host % 3 > 0).map(|host| (HostId(0), HostId(host))));
+    world.run_for(2 * SECOND);
+    assert!(world.commits_within(15 * SECOND) && world.last_plan().leader != HostId(0));
 }
 
 #[test]
