@@ -309,6 +309,11 @@ impl Scenario {
         self.estimator()?.estimate().while_("estimating")
     }
 
+    /// See [`Estimator::blank`].
+    pub(crate) fn blank_estimate(&self) -> Option<Summary> {
+        self.estimator.as_ref()?.blank()
+    }
+
     fn estimator(&self) -> Result<&dyn Estimator, Failure> {
         self.estimator.as_deref().ok_or_else(|| {
             let problem = format!("the {} model has no flow estimate", self.job.model);

@@ -1,6 +1,7 @@
 //! What all NICs with connections have in common, from the keys of `[transport]`.
 
 pub mod mismatches;
+pub mod tiers;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
@@ -9,6 +10,7 @@ use warpsim_net_base::link::{LinkKind, Tier};
 use warpsim_net_base::scenario::keys::{Keys, LONGEST_DELAY};
 use warpsim_net_base::scenario::registry::KindChoice;
 
+use self::tiers::Tiers;
 use crate::balancing::{self, LoadBalancing};
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::parts::Parts;
@@ -77,6 +79,11 @@ pub struct NicDesign {
     pub is_lossless: bool,
     expects_lossless_fabric: bool,
     pub paths: Paths,
+    pub tiers: Option<Tiers>,
+    /// Whether a new connection's first packet waits for nothing but its link.
+    pub starts_at_once: bool,
+    /// Whether a message of one packet can do without a connection of its own, unless it meets with some incident.
+    pub has_lone_packets: bool,
     /// `transport.retransmit_after`.
     timeout: Option<Time>,
     /// By kind of link, if losses are expected: how long a full queue takes to drain.
@@ -84,7 +91,7 @@ pub struct NicDesign {
 }
 
 /// What a connection takes from its path.
-#[derive(Clone, Copy, Portable)]
+#[derive(Clone, Copy, PartialEq, Portable)]
 pub struct Terms {
     /// That of its longest way, which its timeout allows for.
     pub slowest_round_trip: Time,
@@ -210,6 +217,10 @@ impl NicDesign {
         let least = Sort { rate: Bandwidth(1), standard: longest, buffer: None };
         let fastest = blueprint(sorts.iter().copied().fold(least, Ord::max), longest);
         let needs = profiles[0].control.needs();
+        let starts_at_once = profiles.iter().all(|Profile { control, span, .. }| {
+            let window = control.window(&control.start(Time::ZERO));
+            *span > 0 && window.is_some_and(|window| window.limit().is_none_or(|size| size >= packet.into()))
+        });
         if needs.grants.is_some() {
             fastest.require(Protocol::Uet, kind.name)?;
         }
@@ -232,6 +243,8 @@ impl NicDesign {
             }
             Connections::Named(_) => None,
         };
+        let has_lone_packets =
+            starts_at_once && matches!(load_balancing, LoadBalancing::Ecmp | LoadBalancing::Reps);
         let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
         let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
         let ack_every =
@@ -267,6 +280,9 @@ impl NicDesign {
             is_lossless: true,
             expects_lossless_fabric: transport.expects_lossless_fabric(),
             paths,
+            tiers: None,
+            starts_at_once,
+            has_lone_packets,
             timeout: given.retransmit_after.map(|time| KEYS.period("retransmit_after", time)).transpose()?,
             queue_times: None,
         })
@@ -291,8 +307,7 @@ impl NicDesign {
             |link: LinkKind| self.queue_times.as_ref().map_or(Time::ZERO, |all| all[link.index()]);
         let Path { round_trip, by_waypoint, on_wires, queues, detour } =
             self.paths.between(ends, now, way, queue_time, parts);
-        let least = if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT };
-        let usual = least.max(by_waypoint * 2).saturating_add(queues);
+        let usual = self.shortest_default_timeout().max(by_waypoint * 2).saturating_add(queues);
         let round_trip = if way.has_waypoints { by_waypoint } else { round_trip };
         Terms {
             slowest_round_trip: by_waypoint,
@@ -301,6 +316,17 @@ impl NicDesign {
             timeout: self.timeout.unwrap_or(usual.min(LONGEST_DELAY)),
             profile: self.profile_for(parts.placement.attachment(at, 0, parts.topology).2, round_trip),
         }
+    }
+
+    fn shortest_default_timeout(&self) -> Time {
+        if self.queue_times.is_some() { SELECTIVE_TIMEOUT } else { LOSSLESS_TIMEOUT }
+    }
+
+    /// No connection has a shorter one.
+    #[inline]
+    pub fn least_timeout(&self) -> Time {
+        let listed = self.tiers.as_ref().map(Tiers::least_timeout);
+        listed.or(self.timeout).unwrap_or_else(|| self.shortest_default_timeout())
     }
 
     /// Whether senders ask for a missing acknowledgement before their timeout. `uet` sends few, and among credit routers that is long.

@@ -15,7 +15,7 @@ use warpsim_net_topology::packet::Leg;
 use super::pacer::ConnectionId;
 use super::packet_set::PacketSet;
 use super::part_queue::{PartQueue, Queued, Span};
-use super::table::Listed;
+use super::table::{Key, Listed};
 use super::terms_cache::TermsCache;
 
 /// What every packet needs comes first.
@@ -37,16 +37,16 @@ pub struct Incoming {
     pub received: PacketSet,
     /// It is blank while all that has come is acknowledged.
     held: HeldAck,
-    /// Its source, and the sequence numbers of its first packet here and at its sender.
     source: EndpointId,
-    first: u32,
-    since: u32,
     lane: Option<Lane>,
     has_waypoints: bool,
     /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
     terms: Option<(ProfileId, Time)>,
+    /// The sequence numbers of its first packet here and at its sender.
+    first: u32,
+    since: u32,
     /// From the first that has not come on.
-    pub parts: PartQueue<Expected>,
+    pub parts: PartQueue<Expected, 0>,
 }
 
 /// The full packets that a receiver expects next.
@@ -75,6 +75,21 @@ pub struct Expected {
     pub has_come: bool,
 }
 
+impl Expected {
+    /// The first part of a connection, from its `first` sequence number on.
+    #[inline(always)]
+    pub fn queued(
+        manifest: Manifest,
+        (first, packets): (u32, u32),
+        is_tracked: bool,
+        network: &Network,
+    ) -> Queued<Self> {
+        let is_measured = network.recording.window.admits(manifest.created);
+        let notes = Self { manifest, is_measured, is_tracked, has_come: false };
+        Queued { span: Span { first, start: 0, packets }, notes }
+    }
+}
+
 /// An acknowledgement that waits for more packets to cover.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct HeldAck {
@@ -101,18 +116,8 @@ pub enum Reception {
 
 impl Listed for Incoming {
     #[inline(always)]
-    fn peer(&self) -> EndpointId {
-        self.source
-    }
-
-    #[inline(always)]
-    fn lane(&self) -> Option<Lane> {
-        self.lane
-    }
-
-    #[inline(always)]
-    fn first(&self) -> u32 {
-        self.first
+    fn key(&self) -> Key {
+        Key { peer: self.source, lane: self.lane, first: self.first }
     }
 
     fn firsts(&self) -> impl Iterator<Item = u32> {
@@ -121,6 +126,9 @@ impl Listed for Incoming {
 }
 
 impl Incoming {
+    /// All that it needs until a part is whole.
+    pub const BYTES_FOR_PACKETS: usize = std::mem::offset_of!(Self, first);
+
     /// For the first `part` that it is to carry.
     #[inline(always)]
     pub fn new(source: EndpointId, lane: Option<Lane>, part: Queued<Expected>) -> Self {

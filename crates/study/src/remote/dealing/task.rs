@@ -1,0 +1,132 @@
+//! A run that has been dealt, and its attempts: one, or two in a [race](super::races). All times are on the board's clock.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::thread::Thread;
+use std::time::Duration;
+
+use warpsim_model::Time;
+use warpsim_runtime::Job;
+
+use crate::child::ChildProgress;
+use crate::point::Demand;
+use crate::remote::protocol::{Assignment, Ending};
+use crate::scheduler::Resources;
+
+pub(super) struct Task {
+    /// Its place in the plan.
+    pub index: usize,
+    pub demand: Demand,
+    /// Unless it is only booked.
+    pub work: Option<Work>,
+    /// The earlier one first. There is none once it has its ending.
+    pub attempts: Vec<Attempt>,
+    /// With the machine. A run whose machine is lost counts as stopped.
+    pub ending: Option<(usize, Ending)>,
+    pub is_preempted: bool,
+    /// Whether its files are on their way.
+    pub is_arriving: bool,
+    /// It is unparked at the end.
+    pub starter: Thread,
+    pub copying: Copying,
+    pub racing: Racing,
+}
+
+pub(super) struct Work {
+    pub assignment: Assignment,
+    /// Its folder in the study's, and the job that this is for.
+    pub folder: PathBuf,
+    pub job: Job,
+}
+
+pub(super) struct Attempt {
+    /// That of its ticket.
+    pub number: u64,
+    pub host: usize,
+    pub resources: Resources,
+    pub dealt_at: Duration,
+    pub progress: ChildProgress,
+    /// When it was first seen at work, and how much was done by then.
+    pub began: Option<(Duration, f64)>,
+    /// When its last checkpoint was first heard of.
+    pub committed_at: Duration,
+}
+
+/// How its races have gone.
+#[derive(Default)]
+pub(super) struct Racing {
+    /// When it was last looked at, and how far each attempt was. A challenger is first looked at once it has made a step.
+    pub last_look: Option<(Duration, [Time; 2])>,
+    pub races: u32,
+    pub ended_at: Duration,
+}
+
+/// Where a run has failed, and how many of those machines were sound.
+pub(super) struct Failures {
+    pub hosts: BTreeSet<usize>,
+    pub sound: usize,
+    pub since: Duration,
+}
+
+/// How far the copying of its checkpoints has got.
+#[derive(Default)]
+pub(super) struct Copying {
+    /// The machine that is making a copy, and when the checkpoint was taken.
+    pub under_way: Option<(usize, Duration)>,
+    /// When that of the last copy was.
+    pub taken_at: Option<Duration>,
+    pub not_before: Duration,
+    pub bytes: Option<u64>,
+    /// Whether a race waits for the next.
+    pub is_urgent: bool,
+}
+
+impl Copying {
+    /// Whether the last has just reached no shelf.
+    pub fn has_failed(&self, now: Duration) -> bool {
+        now < self.not_before
+    }
+
+    /// Takes note that a machine no longer has the run.
+    pub fn forget(&mut self, host: usize) {
+        self.under_way.take_if(|(copier, _)| *copier == host);
+    }
+}
+
+impl Task {
+    pub fn may_be_challenged(&self) -> bool {
+        self.attempts.len() == 1 && !self.is_preempted && !self.is_arriving
+    }
+
+    /// The attempt that is furthest on.
+    pub fn leader(&self) -> Option<&Attempt> {
+        self.attempts.iter().rev().max_by_key(|attempt| attempt.progress.time)
+    }
+}
+
+impl Attempt {
+    pub fn new(number: u64, host: usize, resources: Resources, now: Duration) -> Self {
+        let progress = ChildProgress::default();
+        Self { number, host, resources, dealt_at: now, progress, began: None, committed_at: now }
+    }
+
+    pub fn note(&mut self, progress: ChildProgress, now: Duration) {
+        if progress.committed != self.progress.committed {
+            self.committed_at = now;
+        }
+        if progress.share > 0.0 {
+            self.began.get_or_insert((now, progress.share));
+        }
+        self.progress = progress;
+    }
+
+    /// The seconds that it will yet take at its pace so far. If that is not known, it is as many as it has taken.
+    pub fn seconds_left(&self, now: Duration) -> f64 {
+        match self.began.filter(|&(_, share)| self.progress.share > share) {
+            Some((at, share)) => {
+                (now - at).as_secs_f64() * (1.0 - self.progress.share) / (self.progress.share - share)
+            }
+            None => (now - self.dealt_at).as_secs_f64(),
+        }
+    }
+}
