@@ -11,12 +11,13 @@ fn with_few_working(hosts: usize) -> World {
 }
 
 #[test]
-fn a_thousand_hosts_follow_the_next_leader_before_the_silence_of_a_dead_one_would_show() {
+fn a_thousand_hosts_learn_at_once_that_their_leader_has_died_and_follow_the_next_within_a_second() {
     let mut world = with_few_working(1000);
     for leader in (0..3).map(HostId) {
         world.run_for(STEP * 10);
         world.crash(leader);
-        assert!(world.run_until(SECOND / 2, |world| world.last_plan().leader != leader), "{leader}");
+        assert!(world.run_until(STEP * 5, |world| world.process(HostId(999)).unwrap().epoch.is_none()));
+        assert!(world.run_until(SECOND, |world| world.last_plan().leader != leader), "{leader}");
         assert_eq!(world.last_plan().members.len(), 999 - leader.index());
         assert!(world.commits_within(10 * SECOND));
     }
