@@ -1,14 +1,8 @@
 //! The leader: it keeps track of its followers, and meets every failure with a view change.
 
-pub(crate) mod attendance;
 mod blame;
 mod departures;
-pub(crate) mod epoch;
-pub(crate) mod followers;
-mod migration;
 mod orders;
-pub(crate) mod slowdown;
-mod spares;
 mod supervision;
 mod view_change;
 mod waiting;
@@ -22,24 +16,26 @@ use warpsim_partition::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
 use crate::context::Context;
+use crate::epoch::{Epoch, Quorum};
+use crate::followers::{Follower, Followers};
 use crate::keeper::Keeper;
-use crate::leader::epoch::{Epoch, Quorum};
-use crate::leader::followers::{Follower, Followers};
 use crate::leader::view_change::ViewChange;
 use crate::leader::waiting::WaitNotice;
 use crate::lease::Lease;
 use crate::message::{Activity, Status, Term, WorkLimit};
 use crate::parts::Assembly;
+use crate::reach::Answers;
 use crate::sickness::eviction::{Evictions, max_outliers};
 use crate::sickness::failure_policy::FailurePolicy;
 use crate::sickness::lapses::Lapses;
-use crate::sickness::reach::Answers;
 use crate::sickness::suspects::Suspects;
+use crate::succession::{self, Calls};
 use crate::{Action, Config, Ending, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
     pub answers: Answers,
+    pub calls: Calls,
     pub evictions: Evictions,
     suspects: Suspects,
     is_experienced: bool,
@@ -49,8 +45,8 @@ pub(crate) struct Leader {
     authority: Session,
     /// That of its last epoch which could print lines.
     term: Option<Term>,
-    /// The followers that have asked for a lease since the last heartbeat, or have new copies to make.
-    pub lease_requests: BTreeSet<HostId>,
+    /// The hosts that are to have a heartbeat at once: they ask for a lease, have new copies to make, or have not been called yet.
+    pub to_tell: BTreeSet<HostId>,
     /// Those that it has been waiting for, and that are to be [probed](crate::silence).
     pub overdue: Vec<HostId>,
     policy: FailurePolicy,
@@ -71,7 +67,8 @@ enum Phase {
 
 impl Leader {
     pub fn new(cx: &mut Context) -> Self {
-        let mut evictions = cx.me.evictions.clone();
+        let (mut evictions, order) =
+            (cx.me.evictions.clone(), succession::order(cx.config, &cx.me.evictions));
         evictions.forgive(cx.config.me);
         let mut sharing = cx.me.plan.as_ref().map(|plan| plan.sharing.clone());
         if let Some(sharing) = sharing.as_mut().filter(|_| cx.me.orders.most_working.is_some()) {
@@ -80,6 +77,7 @@ impl Leader {
         Self {
             followers: Followers::new(),
             answers: Answers::default(),
+            calls: Calls::new(order, cx.config.me, cx.now + cx.me.suspicion(cx.config)),
             evictions,
             suspects: Suspects::default(),
             is_experienced: cx.me.plan.is_some(),
@@ -88,7 +86,7 @@ impl Leader {
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             authority: Session::new(cx),
             term: None,
-            lease_requests: BTreeSet::new(),
+            to_tell: BTreeSet::new(),
             overdue: Vec::new(),
             holdup_notice: HoldupNotice::default(),
             policy: FailurePolicy::new(cx.me.orders.failure_counts.clone()),
@@ -142,6 +140,7 @@ impl Leader {
         config: &Config,
     ) -> bool {
         self.answers.note(now, host);
+        self.calls.call(host);
         let known = self.followers.remove(&host).filter(|follower| follower.incarnation == incarnation);
         self.lapses.note(now, (host, incarnation), status.interruptions, known.is_none(), config);
         let (mut is_due, arrived) = (known.is_none(), known.as_ref().map_or(now, |known| known.arrived));
@@ -151,7 +150,7 @@ impl Leader {
             _ => 0,
         };
         if known.as_ref().is_some_and(|known| requests(&known.status) < requests(&status)) {
-            self.lease_requests.insert(host);
+            self.to_tell.insert(host);
         }
         let mut report = Assembly::default();
         if let Activity::Listed(_, part, _) = &status.activity {
@@ -183,13 +182,11 @@ impl Leader {
     /// Takes note of an answer from the shared store or from etcd.
     pub fn handle(&mut self, input: Input, cx: &mut Context) {
         match (input, &mut self.phase) {
-            (Input::StoreListed(of, mut store, run, found), Phase::ViewChange(view)) if of == view.epoch => {
-                store.recorded = store.recorded.max(self.authority.store.latest_mark());
-                (self.authority.store.run, self.authority.store.found) = (run, found);
-                view.store = Some(store)
+            (Input::StoreListed(of, store, run, found), Phase::ViewChange(view)) if of == view.epoch => {
+                view.store = Some(self.authority.store.hear_listing(store, run, found))
             }
             (Input::StoreMarked(mark, marks), _) => self.authority.store.hear_answer(mark, marks, cx),
-            (Input::Proposed(request, answer), _) => self.authority.etcd.hear_answer(request, answer, cx),
+            (Input::Proposed(request, answer), _) => self.authority.own.hear_answer(request, answer, cx),
             _ => {}
         }
     }
@@ -201,6 +198,7 @@ impl Leader {
         let suspicion = cx.me.suspicion(cx.config);
         self.followers.retain(|&host, its| !cx.me.is_silent(host, cx.now, its.heard, suspicion));
         self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));
+        self.to_tell.extend(self.calls.next(cx.now, self.answers.count() - 1, self.followers.len() - 1));
         self.leave_out_hung_disks(cx);
         // A review takes time for each host, so it is not made at every message.
         let is_review = cx.now >= self.next_review;
@@ -257,7 +255,7 @@ impl Leader {
         self.needs_paused_hosts = self.lacks_steady_hosts(cx.config);
         self.answers.review(cx);
         self.release_needed_hosts(cx);
-        let why = if self.authority.etcd.fails_only_here(&self.followers) {
+        let why = if self.authority.own.fails_only_here(&self.followers) {
             "it can't reach etcd"
         } else if self.has_lost_launcher(cx) {
             "the launcher can't reach it"
@@ -370,7 +368,7 @@ impl Leader {
 }
 
 fn say_too_few(members: usize, cx: &mut Context) {
-    let need = match cx.config.needs_majority() && !cx.config.is_majority(members) {
+    let need = match cx.config.authority.needs_majority() && !cx.config.is_majority(members) {
         true => "most of the hosts",
         false => "copies on three machines, and in two racks if there are several",
     };
