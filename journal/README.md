@@ -180,7 +180,7 @@ Some things that the entries take for granted:
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
 - [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
-- [The model's version 35](version-35.md): fewer timers for short messages.
+- [Version 35](version-35.md): fewer timers for short messages.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
