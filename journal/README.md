@@ -61,6 +61,7 @@ Some things that the entries take for granted:
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
 - [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, four loops for a ring, and why there are no vectors over NICs.
+- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.

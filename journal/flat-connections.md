@@ -91,7 +91,7 @@ in one LP, with no calendar between them.
 `short` is flat now: 30% in the NIC, 20% in the engine and in prefetches, 11% in switches, and the rest in the host, the allocator, page faults and the one checkpoint. It is bound by memory, since all 255 connections of each NIC
 are open at once, 190 MB in all. Shrinking a connection from 576 bytes to 512, and spreading the prefetches out, gained nothing that could be told from noise. A prefetch waits for its page to be found.
 
-The next thing to try is a connection that is made only when its first packet leaves, in the slot that an answer has just freed. That would save two of three passes over cold memory, and half of the memory.
+The next thing to try is a connection that is made only when its first packet leaves, in the slot that an answer has just freed. That would save two of three passes over cold memory, and half of the memory. [It has since been built](short-messages.md), and memory was not the bound.
 
 ## Two results that are no mistake
 
