@@ -18,8 +18,8 @@ const FETCHED: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct FairShare {
-    /// In [order](Queue::rank), so the last is the next to end a message. A new message mostly ends after all others.
-    queues: VecDeque<Queue>,
+    /// In [order](Queue::rank), so the last is the next to end a message.
+    queues: Vec<Queue>,
     /// That of the last queue's class, and those of the lower classes that have a flow.
     count: Count,
     preempted: Vec<(u8, Count)>,
@@ -81,12 +81,12 @@ impl FairShare {
         let time = elapsed.0 + count.remainder;
         count.had_by_each += time.checked_div(count.flows)?;
         count.remainder = time % count.flows;
-        (self.queues.back()?.end <= count.had_by_each).then(|| self.end_message(rate))
+        (self.queues.last()?.end <= count.had_by_each).then(|| self.end_message(rate))
     }
 
     #[inline]
     fn end_message(&mut self, rate: Bandwidth) -> Ended {
-        let (mut queue, count) = (self.queues.pop_back().expect("a message has ended"), &mut self.count);
+        let (mut queue, count) = (self.queues.pop().expect("a message has ended"), &mut self.count);
         count.flows -= 1;
         if count.flows == 0 {
             (_, *count) = self.preempted.pop().unwrap_or_default();
@@ -106,19 +106,13 @@ impl FairShare {
         if self.queues.capacity() == 0 {
             self.queues.reserve_exact(1);
         }
-        let rank = queue.rank();
-        match self.queues.front() {
-            Some(latest) if latest.rank() < rank => {
-                self.queues.insert(self.queues.partition_point(|other| other.rank() < rank), queue)
-            }
-            _ => self.queues.push_front(queue),
-        }
+        self.queues.insert(self.queues.partition_point(|other| other.rank() < queue.rank()), queue);
     }
 
     /// That of a class which is about to get a flow.
     #[inline(always)]
     fn count_of(&mut self, class: u8) -> &mut Count {
-        let highest = self.queues.back().map_or(class, |queue| queue.flow.class);
+        let highest = self.queues.last().map_or(class, |queue| queue.flow.class);
         if class < highest {
             let place = self.preempted.binary_search_by_key(&class, |&(class, _)| class);
             let place = place.inspect_err(|&place| self.preempted.insert(place, (class, Count::default())));
@@ -139,7 +133,7 @@ impl FairShare {
     #[inline(always)]
     fn next_end(&self) -> Option<Time> {
         let Count { had_by_each, remainder, flows } = self.count;
-        let left = (self.queues.back()?.end - had_by_each).saturating_mul(flows);
+        let left = (self.queues.last()?.end - had_by_each).saturating_mul(flows);
         Some(self.shared_until.saturating_add(Time(left - remainder)))
     }
 
