@@ -6,9 +6,9 @@ use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{ClusterShape, Partition};
-use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
-use warpsim_engine::{Entry, Malformed};
-use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours, REACH};
+use warpsim_engine::worker::{BadInput, NoPeers, Optimism, Options, Pool, Shard, Step, Worker};
+use warpsim_engine::{Entry, Malformed, sequential};
+use warpsim_model::kernel::{Envelope, Key, REACH};
 use warpsim_model::{
     Context, Distribution, Event, Header, Impossible, LpId, Model, Output, Packed, Portable, Segment, Time,
 };
@@ -65,11 +65,15 @@ impl Model for Pair {
 
 /// What the first LP's host makes of a frame, when GVT is zero.
 fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
+    receive_all([frame])
+}
+
+fn receive_all(frames: impl IntoIterator<Item = Vec<u8>>) -> Result<(), Malformed> {
     let (pool, mut peer) = (peer::pool(&Pair, 0, &Options::default()), Peer::default());
     let mut worker = Worker::new(&Pair, &pool, 0, None);
     peer.inbox.push_back(frame_of_report(&Report { floor: Key::ZERO, ..Report::EMPTY }));
     peer.run(&mut worker).unwrap();
-    peer.inbox.push_back(frame);
+    peer.inbox.extend(frames);
     peer.run(&mut worker).map_err(|error| match error {
         BadInput::Frame(malformed) => malformed,
         other => unreachable!("{other}"),
@@ -179,7 +183,10 @@ fn a_packet_in_the_past_or_at_the_end_of_time_is_refused() {
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
-    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(|_| 0)));
+    // Blocks read their mail once the peer has reported.
+    let frame = Peer::default().frame_of::<Flag>(&[Entry::AntiMessage(sound_event().map(|_| 0))]);
+    let report = frame_of_report(&Report { floor: Key::ZERO, ..Report::EMPTY });
+    assert_eq!(receive_all([frame, report]), Err(Malformed::Unmatched(sound_event().key)));
 }
 
 #[test]
@@ -219,16 +226,12 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
             // A histogram's count, sum, least and greatest value, and bins.
             let histogram = postcard::to_stdvec(&(count, 0_u128, 0_u64, 0_u64, vec![count])).unwrap();
             output.statistics = postcard::from_bytes(&histogram).unwrap();
-            let contents =
-                (vec![Counters::new(0, LpId(lp), Neighbours::default())], Vec::<u8>::new(), Some(output));
-            Shard {
-                lps: lp..lp + 1,
-                totals: Default::default(),
-                bytes: lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&contents).unwrap()),
-            }
+            let bytes = postcard::to_stdvec(&(Vec::<u8>::new(), Some(output))).unwrap();
+            Shard { lps: lp..lp, totals: Default::default(), bytes }
         };
         let plan = Partition::new(&Pair.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
-        let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
+        let mut checkpoint = sequential::Sequential::new(&Pair).cut(Time(1));
+        checkpoint.shards.extend([shard(0), shard(0)]);
         let pool = Pool::new(&Pair.layout(), &plan, Grid::new(1), &Options::default(), checkpoint.time);
         let mut worker = Worker::new(&Pair, &pool, 0, Some(checkpoint));
         let mut steps = std::iter::repeat_with(|| worker.step(&mut NoPeers, false));
