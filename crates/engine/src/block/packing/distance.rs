@@ -8,6 +8,8 @@ pub(super) const LEAST_DISTANCE: usize = WIDTH;
 /// Records of up to this size are searched for, by so many of a line's bytes.
 const REACH: usize = 512;
 const SAMPLES: usize = 32;
+/// A distance at which more of a line's bytes differ is no good, however long it has been the best.
+const MOST_TOLERATED: u32 = 192;
 
 #[inline(always)]
 pub(super) fn line_at(plain: &[u8], place: usize) -> &[u8; LINE] {
@@ -53,7 +55,7 @@ impl<'a> Search<'a> {
             }
             self.tolerated = least + least / 4 + 4;
         }
-        self.tolerated = self.tolerated.min(least + least / 2 + 8);
+        self.tolerated = self.tolerated.min(least + least / 2 + 8).min(MOST_TOLERATED);
         self.distance
     }
 
