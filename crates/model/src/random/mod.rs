@@ -1,5 +1,7 @@
 //! Random numbers that are the same on every machine.
 
+mod logarithm;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -78,8 +80,17 @@ impl Random {
     /// An exponentially distributed delay, to the nearest picosecond.
     #[inline]
     pub fn exponential(&mut self, mean: Time) -> Time {
-        Time((0.5 - libm::log(1.0 - self.fraction()) * mean.0 as f64) as u64)
+        let (draw, mean) = (1.0 - self.fraction(), mean.0 as f64);
+        let (near, doubt) = (logarithm::nearly(draw) * mean, logarithm::ERROR * mean);
+        let [least, most] = [0.5 - doubt, 0.5 + doubt].map(|half| (half - near) as i64);
+        if least == most && doubt < 0.5 { Time(least as u64) } else { exact_exponential(draw, mean) }
     }
+}
+
+/// What [`Random::exponential`] always gives. It is worked out so only where the quick way leaves the rounding in doubt.
+#[cold]
+fn exact_exponential(draw: f64, mean: f64) -> Time {
+    Time((0.5 - libm::log(draw) * mean) as u64)
 }
 
 #[cfg(test)]
@@ -91,6 +102,20 @@ mod tests {
         let mut random = Random::new(1, 0);
         let mean = (0..100_000).map(|_| random.exponential(Time(1000)).0).sum::<u64>() / 100_000;
         assert!((990..1010).contains(&mean), "{mean}");
+    }
+
+    #[test]
+    fn the_quick_logarithm_is_well_within_its_error_and_changes_no_delay() {
+        let mut random = Random::new(1, 0);
+        for nth in 0..2_000_000 {
+            let number = (1 + (random.bits() >> (11 + nth % 53))) as f64 / (1u64 << 53) as f64;
+            assert!(
+                (logarithm::nearly(number) - libm::log(number)).abs() < logarithm::ERROR / 5.0,
+                "{number}"
+            );
+            let (mean, draw) = (random.bits() >> (nth % 64), 1.0 - { random }.fraction());
+            assert_eq!(random.exponential(Time(mean)), exact_exponential(draw, mean as f64));
+        }
     }
 
     #[test]
