@@ -28,9 +28,9 @@ impl Launcher<'_> {
             (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
         let _notice =
             say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
-        // Local hosts' pieces are read from their folders.
-        let needs_pieces = !self.fleet.is_local();
-        while (!parts.has_all(checkpoint) || needs_pieces && parts.pieces(checkpoint).is_none())
+        // Local hosts' files are read from their folders.
+        while !self.fleet.is_local()
+            && (!parts.has_all(checkpoint) || parts.pieces(checkpoint).is_none())
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()
             && Instant::now() < deadline

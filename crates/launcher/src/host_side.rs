@@ -256,15 +256,16 @@ fn serve(
             launchers.broadcast(&HostMessage::Text(format!("it can't note where the run has gone: {why}")));
         }
     }
-    if let Ending::Reached(commit) = &ending {
+    // A local launcher reads the checkpoint for itself.
+    if let (Ending::Reached(commit), false) = (&ending, is_local) {
         let send = |contribution| {
             launchers.broadcast(&HostMessage::Partial(contribution));
             launchers.flush()
         };
         let place = place_in_epoch.unwrap_or((me.0, host_count));
         // Other hosts have copies of what can't be read here, and the launcher says so if none sends them.
-        _ = send_partial_result(commit.checkpoint, (place, is_local), &folder, &settings, send);
-        if !is_local && settings.store.is_none() {
+        _ = send_partial_result(commit.checkpoint, place, &folder, &settings, send);
+        if settings.store.is_none() {
             // The launcher publishes before it asks for any file.
             launchers.broadcast(&HostMessage::Finished(Ok(ending.clone())));
             _ = offer(commit.time());
@@ -278,7 +279,7 @@ fn serve(
 /// since the others may be down.
 fn send_partial_result(
     checkpoint: CheckpointId,
-    ((place, hosts), is_local): ((u32, u32), bool),
+    (place, hosts): (u32, u32),
     folder: &Folder,
     settings: &Settings,
     send: impl Fn(Contribution) -> bool,
@@ -294,7 +295,7 @@ fn send_partial_result(
     for part in Part::all_in(&stores, checkpoint, is_mine, settings)?.into_iter().flatten() {
         send(Contribution::Part(part));
     }
-    if !is_local && let Ok(commit) = stores.commit(checkpoint) {
+    if let Ok(commit) = stores.commit(checkpoint) {
         let disk = Stores::of_host(folder, &settings.job)?;
         let spares = disk.pieces().unwrap_or_default();
         let ids = commit.rows.iter().flat_map(|pieces| pieces.ids());
