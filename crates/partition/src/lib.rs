@@ -300,6 +300,13 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_host_with_one_segment_has_no_limit_to_its_lookahead() {
+        let layout = [Segment { lps: 65, weight: 900, lookahead: Time::ZERO }];
+        let plan = Partition::new(&layout, &ClusterShape::even(1, 4)).plan(0, 8000);
+        assert_eq!((plan.block_lookahead, plan.host_lookahead), (Time::MAX, Time::MAX));
+    }
+
+    #[test]
     fn a_few_workers_get_whole_groups_as_their_blocks() {
         let plan = Partition::new(&dragonfly(), &ClusterShape::even(1, 32)).plan(0, 8000);
         assert_eq!((plan.block_lookahead, plan.host_lookahead), (GLOBAL, GLOBAL));
