@@ -28,6 +28,7 @@ Some things that the entries take for granted:
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
 - [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Why small runs had become slower](small-runs.md): a fault for each worker and page, a model with no seam, and a logarithm.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
@@ -76,7 +77,7 @@ Some things that the entries take for granted:
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
-- [Three trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
+- [Trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
@@ -97,6 +98,7 @@ Some things that the entries take for granted:
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
+- [An exchange in one round](listening.md): links listen for their reports, and a long window between hosts takes one round.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back. The run's own etcd, which it kept, was [replaced](run-ids.md).
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.

@@ -16,7 +16,7 @@ a millisecond. A worker spins for 5 ms before it sleeps, so the 24 that had noth
 At each review, a worker counts as one if its blocks have lately cost half as much as the busiest worker's, and as that fraction of one otherwise. So many are on duty. The blocks of the others go into their queues.
 
 - A worker with an empty queue sleeps at once. It is woken only for a checkpoint, for the end, or when it gets a queue again.
-- A worker that has done three times the usual work of a round wakes as many sleepers as there are unclaimed tasks. So a burst need not wait for the next review.
+- A worker that has done three times the usual work of a round wakes as many sleepers as there are unclaimed tasks. So a burst need not wait for the next review. That gained nothing, and [was removed](small-runs.md#removed).
 - While some are off duty, the rest are not kept to cores of their own, or every run on a machine would choose the same few.
 - Only a lone host has a crew. In a cluster, workers sleep between rounds anyway.
 

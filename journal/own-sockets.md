@@ -92,4 +92,4 @@ In all but two of those runs, 6.70 and 6.86, the leader saw that one host would 
 Bursts can run at 1.15 times one host's time, if the window is shut. So on a fast network it now shuts at once in a burst, as a lone host's does. That rule alone has not been timed on a quiet machine. All these runs came before Ethernet's devices took whole windows in one call.
 
 **What stands in the way** is the thin rounds. A lone host closes one in a few microseconds, or covers thousands in a long window. An exchange takes three of a host's rounds, a system call for each link and the loopback's TCP: 70 µs or more, 43,000 times.
-The next thing to try is that the worker which closes a thin round serves the links itself, with no round in between.
+The next thing to try is that the worker which closes a thin round serves the links itself, with no round in between. [Other things were done instead.](listening.md)

@@ -46,3 +46,8 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `a_kept_checkpoint_outlives_the_loss…` | It counted copies of pieces by the names of files, and failed when 32 or more were copied as a pack. It now asks each store for its list. Under load, 24 of 24 runs had such a pack, and passed. Checked independently. |
 | The pages of `the_guides_show_what_their_commands_print` | `mpi.md` and `in-network.md` have become parts of `jobs.md` and `collectives.md`, with the same commands and outputs. Three guides now show exact figures where they showed none. |
 | `the_tutorial_on_extending_quotes_its_crate` | The tutorial now quotes the trait `Control` too, so a quotation may also be from that one file. Every quotation must still be of compiled code. |
+| `packets_that_wait_leave_back_to_back…` | It bounds wake-ups again, by the reference's own count. Timers are wake-ups now, so the bound of 900 has 48 more for them. The run has 931, where 0.2.3 had 890 and 16 timeouts. |
+| A link that falls silent once it is open; "run again with care" on several hosts | Both are tested again: `a_link_that_falls_silent…` has the peer's kernel drop all packets, and `a_hop_or_an_advance_that_fails…` also runs on two hosts. |
+| `an_anti_message_for_no_event_is_refused` | Its peer now also sends its report, as a real one does, since blocks read their mail only [after that](listening.md). It demands the same error. |
+| `a_lone_host_soon_repeats_a_first_trial…`, and the flag for overload in `workers_are_on_duty_only…` | Retired with [their mechanisms](small-runs.md#removed). |
+| `more_events_in_a_round_can_use_more_hosts` | It wants 44 to 56 hosts for the main job, and not 20 to 32, since all of a host's workers send. |

@@ -22,7 +22,7 @@ The likely cause is that the first trial of speculation touches all the memory f
 
 ## What changed
 
-- **A lone host repeats a lost trial** after at most eight times the spell before it, and the first after 8 ms.
+- **A lone host repeats a lost trial** after at most eight times the spell before it, and the first after 8 ms. That [was removed](small-runs.md#removed).
 - **A worker's summary says which blocks it has mailed,** in 64 bits. A block used to look at every sender's labels.
 - **Blocks that were nearly idle were merged** up to 16 times their usual weight. That was taken out again: it shortened no whole run, and each merge copies LPs. A run of 33,024 endpoints on two workers took 137 MiB with it and 119 without, which failed a test of the limit on memory.
 

@@ -1,4 +1,4 @@
-# Three trials on VMs
+# Trials on VMs
 
 The questions were written before the runs. Hosts on one machine share its cores, and their round trip is 20 µs, where that between VMs is over 1 ms. So one machine can't answer any of them.
 Each trial starts its hosts by hand, and was first rehearsed on a few network namespaces.
@@ -46,3 +46,14 @@ The digests of the three that were cut short were not compared. Two hosts were s
 **Where.** 250 two-core VMs in ten racks, and six more that join, for twelve minutes at most.
 
 **This trial was not run.**
+
+## The main job, once all cores send
+
+**The question.** Is the main job 1.3 times as fast as in 0.2.3 on 100 eight-core VMs, by default and with `--workers 800`, and does it take 5 s by default? Is the default no slower than half or twice as many hosts?
+
+Workers now [write](own-sockets.md) and [read](listening.md) their own sockets, so the forecast charges a quarter as much for each peer. The default should then take about 50 of the VMs, those that lose least time, where it took 25.
+With `--workers 800`, all should be linked directly, where they relayed over a grid. That four of eight cores gain in full is a guess: a message costs these VMs 150 µs, of which some is their host's, and one machine can't show how much.
+
+**Where.** 100 eight-core VMs, for ten minutes at most, with both builds in turn.
+
+REHEARSAL
