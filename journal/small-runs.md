@@ -30,7 +30,7 @@ Small arenas used to stay on small pages, to save memory. With eight workers or 
 `saturate examples/fifo-switch.toml` took 6.0 and 6.6 s against 12.4 and 13.6, though it now confirms its bounds with four more runs. Those were why it had become slower, and searches of larger models still pay for them.
 
 **A quicker logarithm.** PHOLD's handler was 62% of `phold-local`, and nearly all of that was the chain of dependent steps in `libm`'s logarithm, with its division. A table of 128 entries and five terms is within 1.5e-14 of it.
-Where that could change the rounding to a picosecond, `libm` is asked, so no delay changes. LOGARITHM
+Where that could change the rounding to a picosecond, `libm` is asked, so no delay changes. On one core that gains 9%.
 
 ## Removed
 

@@ -56,4 +56,5 @@ With `--workers 800`, all should be linked directly, where they relayed over a g
 
 **Where.** 100 eight-core VMs, for ten minutes at most, with both builds in turn.
 
-REHEARSAL
+**The rehearsal.** Six hosts had a core each of a busy machine, and addresses that were 2 ms apart and sent 70 MB/s each. The main job took 49.4 s against 51.9 for 0.2.3, in one run each, and gave the sequential digest.
+So few cores are bound by their events, and that says nothing of a hundred VMs. In shorter runs on three such hosts, both builds sometimes took a host for slow while it copied its last checkpoint.
