@@ -41,7 +41,8 @@ One build with switches, on a quiet 32-core machine, in turn. Seconds, with `--w
 | … with windows of one round | 5.40, 5.09, 5.47 | 7.70, 7.73 |
 | … and that read their links first, as now | 5.22, 5.19, 5.23 | 7.32, 7.49 |
 
-THIRD
+So the main job takes 1.14 to 1.24 times one host's time, and **the step 1.39 times, which misses 1.3.** These runs came before the change to partial results, which was not timed on a quiet machine.
+A run on four hosts took 0.39 s from its last round to its exit, and on one 0.23 s.
 
 ## What failed
 
