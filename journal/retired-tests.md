@@ -51,3 +51,5 @@ A script of the customer's must go on holding. One that is only about a deleted 
 | `an_anti_message_for_no_event_is_refused` | Its peer now also sends its report, as a real one does, since blocks read their mail only [after that](listening.md). It demands the same error. |
 | `a_lone_host_soon_repeats_a_first_trial…`, and the flag for overload in `workers_are_on_duty_only…` | Retired with [their mechanisms](small-runs.md#removed). |
 | `more_events_in_a_round_can_use_more_hosts` | It wants 44 to 56 hosts for the main job, and not 20 to 32, since all of a host's workers send. |
+| `shards_whose_statistics_cannot_be_added_up_are_refused` | It wrote whole shards in the old format. It now adds two parts of a ledger to a real checkpoint, with the same counts and the same demand. |
+| The three unit tests of the deadline for one file, and that of computing | They moved to the store with the deadline, unchanged but for the calls' names. |

@@ -1,7 +1,7 @@
-//! For engines: the copies of an LP's state that rollbacks go back to.
+//! For engines: the copies of an LP's state that rollbacks go back to, and that checkpoints hold.
 //!
-//! A snapshot never leaves its machine, so it is made for speed. Numbers have a fixed width, and a list that the
-//! model marks with [`in_bulk`] is copied as it lies in memory.
+//! Only the build that wrote them reads them, so they are made for speed. Numbers have a fixed width, and a snapshot copies a
+//! list that the model marks with [`in_bulk`] as it lies in memory.
 
 mod error;
 mod reader;
@@ -32,6 +32,22 @@ pub fn take(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
 pub fn restore<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     let _scope = Scope::enter();
     T::deserialize(&mut Reader(bytes))
+}
+
+/// Like [`take`], for a checkpoint. No list is taken in bulk, since an item's `Serialize` may leave out what means nothing to
+/// another process, as that of [`Credits`](crate::Credits) does.
+#[inline]
+pub fn save(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
+    state.serialize(Writer(bytes))
+}
+
+/// Takes a state that was [saved](save) off the front of `bytes`.
+#[inline]
+pub fn load<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Error> {
+    let mut reader = Reader(bytes);
+    let state = T::deserialize(&mut reader);
+    *bytes = reader.0;
+    state
 }
 
 /// Sets [`IS_SNAPSHOT`] until it is dropped, also by a panic.
@@ -101,9 +117,10 @@ mod tests {
     use std::collections::BTreeMap;
 
     use serde::Deserialize;
+    use zerocopy::{FromBytes, IntoBytes};
 
     use super::*;
-    use crate::Time;
+    use crate::{Credits, Time};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Timers(#[serde(with = "in_bulk")] Vec<Time>, u8);
@@ -150,8 +167,19 @@ mod tests {
         bytes.push(0);
         assert_eq!(restore::<Timers>(&bytes).unwrap(), timers);
 
-        let checkpoint = postcard::to_stdvec(&timers).unwrap();
-        assert_eq!(checkpoint, postcard::to_stdvec(&(times, 7_u8)).unwrap());
-        assert_eq!(postcard::from_bytes::<Timers>(&checkpoint).unwrap(), timers);
+        let plain = postcard::to_stdvec(&timers).unwrap();
+        assert_eq!(plain, postcard::to_stdvec(&(times, 7_u8)).unwrap());
+        assert_eq!(postcard::from_bytes::<Timers>(&plain).unwrap(), timers);
+    }
+
+    #[test]
+    fn a_checkpoint_keeps_no_mark_of_credits_that_were_counted_early() {
+        #[derive(Serialize, Deserialize)]
+        struct Ports(#[serde(with = "in_bulk")] Vec<Credits>);
+
+        let (marked, mut bytes) = (Credits::read_from_bytes(&[1; size_of::<Credits>()]).unwrap(), Vec::new());
+        save(&Ports(vec![marked]), &mut bytes).unwrap();
+        let Ports(loaded) = load(&mut &bytes[..]).unwrap();
+        assert!(loaded.as_bytes().starts_with(&[1; 16]) && loaded.as_bytes().ends_with(&[0; 8]));
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
 
-use super::{AuthorityKind, Knowledge, Note, Proposal};
 use crate::message::Orders;
 use crate::outbox::Outbox;
+use crate::past::{AuthorityKind, Knowledge, Note, Proposal};
 use crate::{Action, Config, HostId, timeouts};
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(crate) struct Voter {
 
 impl Config {
     /// What a host knows as it starts.
-    pub(super) fn knowledge(&self) -> Knowledge {
+    pub(crate) fn knowledge(&self) -> Knowledge {
         let (memory, launchers) = (self.memory.clone().abridged(self.authority), self.launchers.clone());
         Knowledge { memory, launchers, ..Knowledge::default() }
     }
@@ -72,11 +72,14 @@ impl Voter {
         }
     }
 
-    /// A launcher that has caught up itself knows every commit that this host's disk may have lost.
-    pub fn catch_up_from_launcher(&mut self, run: RunId, last_commit: Time) {
+    /// A launcher that has caught up itself knows every commit that this host's disk may have lost. Returns its last, if it is the authority.
+    pub fn hear_launcher(&mut self, last_commit: Option<Time>, config: &Config) -> Option<Time> {
+        self.knowledge.has_listened |= last_commit > Some(Time::ZERO);
+        let (Some(time), AuthorityKind::Launcher(run)) = (last_commit, config.authority) else { return None };
         if self.knowledge.caught_up.insert(run) {
-            self.knowledge.launchers_commit = last_commit;
+            self.knowledge.launchers_commit = time;
         }
+        Some(time)
     }
 
     pub fn note_synced(&mut self, run: RunId) {
