@@ -25,7 +25,8 @@ pub fn send_ahead<M: AnyNetwork>(
 /// parallel run. It is never less than [`least_delay`].
 #[inline]
 pub fn delay_ahead(ends: [EndpointId; 2], network: &Network) -> Time {
-    let listed = network.nic.as_ref().and_then(|nic| nic.tiers.as_ref()?.delay_ahead(ends, network));
+    let listed =
+        network.nic.as_ref().and_then(|nic| nic.tiers.as_ref()?.delay_ahead(ends, &network.placement));
     debug_assert!(listed.is_none_or(|delay| delay == work_out_delay_ahead(ends, network)));
     listed.unwrap_or_else(|| work_out_delay_ahead(ends, network))
 }

@@ -1,15 +1,16 @@
 //! What all NICs with connections have in common, from the keys of `[transport]`.
 
 pub mod mismatches;
+mod terms;
 pub mod tiers;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_base::link::{LinkKind, Tier};
 use warpsim_net_base::scenario::keys::{Keys, LONGEST_DELAY};
 use warpsim_net_base::scenario::registry::KindChoice;
 
+pub use self::terms::{ProfileId, Terms};
 use self::tiers::Tiers;
 use crate::balancing::{self, LoadBalancing};
 use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
@@ -90,19 +91,6 @@ pub struct NicDesign {
     queue_times: Option<Vec<Time>>,
 }
 
-/// What a connection takes from its path.
-#[derive(Clone, Copy, PartialEq, Portable)]
-pub struct Terms {
-    /// That of its longest way, which its timeout allows for.
-    pub slowest_round_trip: Time,
-    /// How much of a round trip goes on transmitting.
-    pub on_wires: Time,
-    pub timeout: Time,
-    pub profile: ProfileId,
-    /// Without the detours that have ended.
-    pub way: Way,
-}
-
 /// What depends on a NIC's own links and on a connection's round trip.
 pub struct Profile {
     pub control: Box<dyn AnyControl>,
@@ -112,9 +100,6 @@ pub struct Profile {
     /// How many packets a connection may get past its first unacknowledged one.
     pub span: u32,
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
-pub struct ProfileId(u32);
 
 /// What a profile depends on besides the round trip.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

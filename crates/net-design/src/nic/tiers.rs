@@ -3,9 +3,10 @@
 use warpsim_model::Time;
 use warpsim_net_base::ids::{EndpointId, RouterId};
 use warpsim_net_topology::divisor::Divisor;
+use warpsim_net_topology::layout::placement::Placement;
 
-use super::Terms;
-use crate::Network;
+use super::terms::Terms;
+use crate::parts::Parts;
 use crate::path::{Detour, Way};
 
 pub struct Tiers {
@@ -23,18 +24,19 @@ struct Row {
 }
 
 impl Tiers {
-    /// If the `network` is such a tree.
-    pub fn new(network: &Network, delay_ahead: impl Fn([EndpointId; 2]) -> Time) -> Option<Self> {
-        let (Network { topology, placement, routing, .. }, design) = (network, network.nic());
+    /// If the network is such a tree. It asks for the terms and the delay of a manifest between some `ends`.
+    pub fn new(
+        Parts { topology, placement, routing, .. }: Parts,
+        between: impl Fn([EndpointId; 2]) -> (Terms, Time),
+    ) -> Option<Self> {
         let (spans, first_at) =
             (topology.tier_spans()?, |leaf| placement.endpoints_at(RouterId(leaf)).next());
         let (me, leaves) = (first_at(0)?, topology.waypoints());
         // The first leaf beyond a group is in the next larger one, if there is any.
         let peers = std::iter::once(0).chain(spans.iter().copied()).take_while(|&leaf| leaf < leaves);
         let rows = peers.zip(spans.iter().copied().chain([leaves])).map(|(leaf, span)| {
-            let ends = [me, first_at(leaf)?];
-            let terms = design.terms(ends, me, None, Way::default(), network.parts());
-            Some(Row { span: Divisor::new(span), terms, delay_ahead: delay_ahead(ends) })
+            let (terms, delay_ahead) = between([me, first_at(leaf)?]);
+            Some(Row { span: Divisor::new(span), terms, delay_ahead })
         });
         let whole_until = match routing.detours.is_any_dead(Time::ZERO) {
             true => Time::ZERO,
@@ -44,8 +46,8 @@ impl Tiers {
     }
 
     #[inline(always)]
-    fn row(&self, ends: [EndpointId; 2], network: &Network) -> Option<&Row> {
-        let [from, to] = ends.map(|end| network.placement.home(end).0.0);
+    fn row(&self, ends: [EndpointId; 2], placement: &Placement) -> Option<&Row> {
+        let [from, to] = ends.map(|end| placement.home(end).0.0);
         self.rows.iter().find(|row| row.span.split(from).0 == row.span.split(to).0)
     }
 
@@ -56,12 +58,10 @@ impl Tiers {
         ends: [EndpointId; 2],
         now: Option<Time>,
         way: Way,
-        network: &Network,
+        placement: &Placement,
     ) -> Option<Terms> {
         let is_usual = !way.has_waypoints && way.detour == Detour::None && now < Some(self.whole_until);
-        let terms = Terms { way, ..is_usual.then(|| self.row(ends, network))??.terms };
-        debug_assert!(terms == network.nic().terms(ends, ends[0], now, way, network.parts()));
-        Some(terms)
+        Some(Terms { way, ..is_usual.then(|| self.row(ends, placement))??.terms })
     }
 
     /// That between two endpoints of one leaf.
@@ -72,7 +72,7 @@ impl Tiers {
 
     /// How long a manifest takes.
     #[inline(always)]
-    pub fn delay_ahead(&self, ends: [EndpointId; 2], network: &Network) -> Option<Time> {
-        Some(self.row(ends, network)?.delay_ahead)
+    pub fn delay_ahead(&self, ends: [EndpointId; 2], placement: &Placement) -> Option<Time> {
+        Some(self.row(ends, placement)?.delay_ahead)
     }
 }

@@ -33,7 +33,9 @@ impl TermsCache {
         way: Way,
         network: &Network,
     ) -> Terms {
-        let listed = network.nic().tiers.as_ref().and_then(|tiers| tiers.terms(ends, now, way, network));
+        let listed =
+            network.nic().tiers.as_ref().and_then(|tiers| tiers.terms(ends, now, way, &network.placement));
+        debug_assert!(listed.is_none_or(|it| it == network.nic().terms(ends, me, now, way, network.parts())));
         listed.unwrap_or_else(|| self.work_out((ends, me), now, way, network))
     }
 

@@ -5,6 +5,7 @@ use warpsim_net_design::Network;
 use warpsim_net_design::marking::RouterMarking;
 use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::nic::tiers::Tiers;
+use warpsim_net_design::path::Way;
 use warpsim_net_design::scenario::{RouterKind, Scenario};
 use warpsim_net_design::transit::Transits;
 use warpsim_net_design::transports::TransportProtocol;
@@ -37,7 +38,10 @@ pub fn add_nics(
     network.transport.retransmit_after = nic.longest_timeout(network.parts());
     network.transport.window = nic.window.0;
     network.nic = Some(nic);
-    let tiers = Tiers::new(network, |ends| out_of_band::delay_ahead(ends, network));
+    let tiers = Tiers::new(network.parts(), |ends @ [me, _]| {
+        let terms = network.nic().terms(ends, me, None, Way::default(), network.parts());
+        (terms, out_of_band::delay_ahead(ends, network))
+    });
     let nic = network.nic.as_mut().expect("it has just been added");
     (nic.tiers, nic.has_lone_packets) = (tiers, nic.has_lone_packets && !network.recording.messages);
     Ok(())

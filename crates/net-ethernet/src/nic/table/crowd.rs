@@ -7,7 +7,7 @@ use warpsim_model::Portable;
 use warpsim_net_base::containers::capacity::ReleaseSpare;
 use warpsim_net_design::part::Lane;
 
-use super::{Key, Listed};
+use super::listed::{Key, Listed};
 
 /// The slots of one peer's connections.
 #[derive(Debug, Serialize, Deserialize, Portable)]

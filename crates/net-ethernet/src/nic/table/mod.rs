@@ -6,6 +6,7 @@
 //! 40 bytes at most. It *sprouts* in the slot that was freed last, which is still in the cache.
 
 mod crowd;
+mod listed;
 mod prefetch;
 mod seeds;
 
@@ -15,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use warpsim_net_base::containers::flat_map::FlatMap;
 use warpsim_net_base::ids::EndpointId;
-use warpsim_net_design::part::Lane;
 
 use self::crowd::Crowd;
+pub use self::listed::{Key, Listed};
 use self::seeds::Seeds;
 use super::handle::Handle;
 use super::timers::{Timer, Timers};
@@ -27,34 +28,6 @@ const SPARE_SLOTS: usize = 4;
 const GRACE: Time = Time::from_ns(20_000);
 
 const WORD: usize = u64::BITS as usize;
-
-/// What a table asks of a connection.
-pub trait Listed {
-    fn key(&self) -> Key;
-
-    /// The sequence numbers with which its parts begin, in order.
-    fn firsts(&self) -> impl Iterator<Item = u32>;
-
-    #[inline(always)]
-    fn peer(&self) -> EndpointId {
-        self.key().peer
-    }
-
-    #[inline(always)]
-    fn first(&self) -> u32 {
-        self.key().first
-    }
-}
-
-/// What a connection is found by, or a part that needs one.
-#[derive(Clone, Copy)]
-pub struct Key {
-    pub peer: EndpointId,
-    /// Unless it ends with its one message.
-    pub lane: Option<Lane>,
-    /// The sequence number of its first packet.
-    pub first: u32,
-}
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C, align(64))]
