@@ -24,7 +24,7 @@ written down since the commit came.
 **A machine that is left gets a note** (`forwarding.rs`), with the later machines and the last commit before the move. A launcher that has recorded no later commit than that follows it, through any number of
 moves. One that has must know of the move, so a note is never removed. A host that finds a note which its launcher has not followed takes no part, and the launch begins again.
 
-**Names that share an id have one last commit** (`crates/cluster/src/authority/shared_ids.rs`), in a store and in an etcd alike. A run takes its ids along to each new default name: in a store before its first epoch,
+**Names that share an id have one last commit** (`crates/cluster/src/shared_ids.rs`), in a store and in an etcd alike. A run takes its ids along to each new default name: in a store before its first epoch,
 and in an etcd in the same write as its first commit. A move to another file system can't be told from a copy, so a copy is the same run unless it has a `--run-name`.
 That removed the rule about the empty name, and the record of which ids only copies remember.
 

@@ -15,11 +15,11 @@ use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Hosts, KeptLinks, Network};
 
-use crate::authority::MemoryFile;
-use crate::publishing::keepers::Keepers;
-use crate::publishing::outcome::{HostResult, Outcome};
-use crate::storage::buffers::Buffers;
-use crate::storage::recent_reads::RecentReads;
+use crate::buffers::Buffers;
+use crate::ending::keepers::Keepers;
+use crate::ending::outcome::{HostResult, Outcome};
+use crate::recent_reads::RecentReads;
+use crate::remembered::MemoryFile;
 use crate::{Edits, Error, FolderLock, Publication, Settings};
 
 /// Something for the user to see.

@@ -16,12 +16,13 @@ use warpsim_runtime::{Simulation, explain_refusal};
 use warpsim_store::held;
 use warpsim_transport::Hosts;
 
-use crate::authority::{Etcd, MemoryFile, note_copied, refuse_latecomer};
+use crate::authority::{Etcd, refuse_latecomer};
 use crate::context::{ConfirmClaim, Context, Event, StoreHealth, named};
 use crate::epoch_task::EpochTask;
 use crate::net::peers::{Listener, Peers};
 use crate::publishing::distribution;
 use crate::publishing::results::Collector;
+use crate::remembered::{MemoryFile, note_copied};
 use crate::roster::{lines_of, roster_of};
 use crate::storage::copier::Copier;
 use crate::storage::shared_store::{check_settings, open_store};

@@ -5,34 +5,40 @@
 //! that heartbeats keep going whatever else is stuck.
 
 mod authority;
+pub(crate) mod buffers;
 mod build;
+pub(crate) mod bulk;
 mod context;
+mod ending;
 mod epoch_task;
 mod host;
 mod net;
 mod parent_death;
 mod processor_time;
 mod publishing;
+pub(crate) mod recent_reads;
+mod remembered;
 mod roster;
 mod run_folder;
 mod sequential_services;
 mod settings;
+pub(crate) mod shared_ids;
 mod slow_start;
 mod storage;
 mod trial;
 
-pub use authority::{
-    LauncherId, LaunchersMemory, admit_start, last_recorded, may_lack_a_commit, note_first_launch,
-    remember_commit, remembered_in,
-};
+pub use authority::{admit_start, note_first_launch};
 pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
+pub use ending::completion::Completion;
+pub use ending::outcome::{Outcome, Publisher, RunStatistics};
 pub use host::{Host, StopHandle};
 pub use net::joining::join;
 pub use parent_death::die_with_parent;
-pub use publishing::completion::Completion;
-pub use publishing::outcome::{Outcome, Publisher, RunStatistics};
 pub use publishing::transfer::cannot_hand_on;
+pub use remembered::{
+    LauncherId, LaunchersMemory, last_recorded, may_lack_a_commit, remember_commit, remembered_in,
+};
 pub use roster::Edits;
 pub use run_folder::folder::{Folder, lock, refuse_removed_run};
 pub use sequential_services::SequentialServices;

@@ -11,7 +11,8 @@ use warpsim_recovery::{HostId, Proposal, RunState};
 use warpsim_runtime::Simulation;
 use warpsim_store::{SharedStore, Store};
 
-use crate::authority::{Etcd, remembered_alone};
+use crate::authority::Etcd;
+use crate::remembered::remembered_alone;
 use crate::storage::former_ids::{FormerIds, Listing};
 use crate::storage::shared_store::{check_settings, open_store};
 use crate::{Error, Settings, existing_store};

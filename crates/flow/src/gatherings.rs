@@ -8,7 +8,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use warpsim_model::Time;
 use warpsim_net_base::ids::{EndpointId, EntryId};
-use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
+use warpsim_net_workload::traffic::collectives::outline::{Gathering, Meeting};
 
 use crate::demand::Demand;
 use crate::event::Event;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId};
-use warpsim_net_workload::traffic::job::outline::{Gathering, Meeting};
+use warpsim_net_workload::traffic::collectives::outline::{Gathering, Meeting};
 use warpsim_net_workload::traffic::{Activity, Host};
 
 use crate::event::Event;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId};
-use warpsim_net_workload::traffic::job::outline::{Action, Outline, Stage};
+use warpsim_net_workload::traffic::collectives::outline::{Action, Outline, Stage};
 use warpsim_network::fluid::View;
 
 use crate::demand::{Demand, Load};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Job;
 use crate::failures::process_limit::explain_refusal;
 use crate::pool::{control, fork};
-use crate::worker::threads::BUILD_BLOCKED;
+use crate::threads::BUILD_BLOCKED;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Config {

@@ -11,14 +11,21 @@ mod helper;
 mod huge_pages;
 mod job;
 mod metrics;
+pub(crate) mod pause_point;
 mod pool;
+pub(crate) mod procfs;
 mod program;
 mod shared;
 mod simulation;
 mod sockets;
+pub(crate) mod threads;
+pub(crate) mod waiting;
 mod witness;
 mod worker;
 
+pub use crate::pause_point::PausePoint;
+pub use crate::procfs::stolen_percent;
+pub use crate::waiting::OnMachine;
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use failures::memory::{
     Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, available_memory, on_out_of_memory, release_free_memory,
@@ -33,7 +40,6 @@ pub use failures::sequential_watchdog::{stop_watching, watch_this_thread};
 pub use failures::watchdog::{Watchdog, WatchdogLimits};
 pub use finisher::{FINISHER_COMMAND, Finished, Finisher, FinisherProcess};
 pub use job::Job;
-pub use metrics::procfs::stolen_percent;
 pub use metrics::starvation::Starvation;
 pub use metrics::time_breakdown::TimeBreakdown;
 pub use metrics::usage::Usage;
@@ -47,5 +53,3 @@ pub use simulation::{Conclusion, FailedFinish, Replay, Simulation, Verdict};
 pub use sockets::{ChannelKeys, ChannelSocket};
 pub use witness::{WITNESS_COMMAND, Witness, WitnessProcess};
 pub use worker::Template;
-pub use worker::pause_point::PausePoint;
-pub use worker::waiting::OnMachine;

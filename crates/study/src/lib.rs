@@ -36,6 +36,7 @@ pub mod remote;
 #[cfg(feature = "network")]
 pub mod saturate;
 mod scheduler;
+mod screening;
 mod status;
 #[cfg(feature = "network")]
 mod stored_search;
@@ -49,8 +50,8 @@ mod validation;
 #[cfg(feature = "network")]
 mod waits;
 
-use choice::dry_run;
-use choice::finalists;
+use crate::screening::dry_run;
+use crate::screening::finalists;
 use crew::{Crew, Halt};
 pub use flags::Flags;
 use miette::miette;

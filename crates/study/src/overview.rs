@@ -12,9 +12,9 @@ use super::summary::INTERVAL;
 use super::table::Table;
 use super::{algorithms, formats};
 use crate::arguments::Fidelity;
-use crate::choice::answer::MOST_LISTED;
 use crate::publish::MODEL_VERSION;
 use crate::scenario::DOUBTFUL;
+use crate::screening::answer::MOST_LISTED;
 
 /// A column of numbers: its heading, its name in the table, its unit and its decimals.
 type Column<'a> = (&'a str, &'a str, f64, usize);

@@ -10,11 +10,12 @@ use super::plan::Plan;
 use super::point::Point;
 use super::status::{Status, UNMET, is_estimate};
 use super::summary::{Row, summarise};
-use crate::choice::ranking::{self, Ranking};
-use crate::choice::refinement;
 use crate::directory;
 use crate::outcome::Warning;
 use crate::publish::MODEL_VERSION;
+use crate::screening::ranking;
+use crate::screening::ranking::Ranking;
+use crate::screening::refinement;
 
 pub(super) struct Table {
     /// A row lacks the columns that its run has no value for.

@@ -1,4 +1,4 @@
-//! Answers the [bulk requests](crate::net::bulk) of other hosts.
+//! Answers the [bulk requests](crate::bulk) of other hosts.
 
 use std::io;
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::DataFile;
 use warpsim_transport::PeerConnection;
 
+use crate::bulk::Request;
 use crate::context::{Context, Event, named, offload};
-use crate::net::bulk::Request;
 use crate::publishing::transfer;
 use crate::storage::{hangs, packs, record_transfer, replication};
 

@@ -17,7 +17,7 @@ use warpsim_transport::{
 use crate::context::{Context, Event};
 use crate::net::bulk_server;
 use crate::net::joining::Welcome;
-use crate::{Edits, Error, Place, Settings, authority};
+use crate::{Edits, Error, Place, Settings, remembered};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,
@@ -46,7 +46,7 @@ impl Listener {
         let (credentials, identity) =
             (Credentials::derive(secret), settings.identity(hosts, *launch).map_err(Error::other)?);
         let has_run =
-            folder.join(authority::FILE).exists() || launch.is_some_and(|launch| launch.floor > Time::ZERO);
+            folder.join(remembered::FILE).exists() || launch.is_some_and(|launch| launch.floor > Time::ZERO);
         let make = || match guest {
             Some(guest) => guest.network(hosts.clone(), &credentials, identity.clone()),
             None => Network::new(*me, hosts.clone(), &credentials, identity.clone()),

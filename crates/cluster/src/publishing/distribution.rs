@@ -2,7 +2,7 @@
 //!
 //! A folder with `result.json` has the tables too. But those may be large, and sending them from one
 //! host to a hundred could take longer than the run. So some hosts fetch all the files, and the rest
-//! [wait for that](crate::publishing::keepers), and then only learn who has them.
+//! [wait for that](crate::ending::keepers), and then only learn who has them.
 
 use std::io;
 use std::path::Path;
@@ -14,9 +14,10 @@ use tokio::time::timeout;
 use warpsim_recovery::{HostId, Input, Plan, timeouts};
 use warpsim_store::is_absent;
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::net::bulk::{self, Request};
-use crate::publishing::keepers::Verdict;
+use crate::ending::keepers::Verdict;
 use crate::publishing::transfer::{self, Failure, cannot_hand_on};
 use crate::storage::hangs;
 use crate::{Completion, Error, Folder, Publication, PublicationWriter, Status};

@@ -1,8 +1,5 @@
 //! The end of a run: adding up the hosts' results, and spreading the files among the hosts.
 
-pub(crate) mod completion;
 pub(crate) mod distribution;
-pub(crate) mod keepers;
-pub(crate) mod outcome;
 pub(crate) mod results;
 pub(crate) mod transfer;

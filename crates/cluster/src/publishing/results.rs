@@ -10,9 +10,10 @@ use warpsim_engine::Diagnostic;
 use warpsim_recovery::{Failure, HostId, Input, Node, Plan};
 use warpsim_runtime::{Usage, WorkerResult, WorkerStats};
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::net::bulk::{self, Request};
-use crate::publishing::outcome::{HostResult, Outcome, RunStatistics};
+use crate::ending::outcome::{HostResult, Outcome, RunStatistics};
 use crate::storage::{replication, rows};
 
 pub(crate) async fn send_to_leader(

@@ -12,8 +12,8 @@ use warpsim_model::Time;
 use warpsim_store::{Error, SharedStore, Store};
 
 use crate::Settings;
-use crate::authority::shared_ids::last_commits;
 use crate::context::Context;
+use crate::shared_ids::last_commits;
 use crate::storage::shared_store::persist;
 
 /// How many parts are listed at once. A store may have thousands, and each listing waits for a round trip.

@@ -1,6 +1,5 @@
 //! Checkpoints and rows on the hosts' disks and in a shared store: writing, copying, loading and checking them.
 
-pub(crate) mod buffers;
 pub(crate) mod copier;
 pub(crate) mod disk_probe;
 pub(crate) mod disk_queue;
@@ -9,7 +8,6 @@ pub(crate) mod hangs;
 pub(crate) mod idle_folders;
 pub(crate) mod other_names;
 pub(crate) mod packs;
-pub(crate) mod recent_reads;
 pub(crate) mod record_transfer;
 pub(crate) mod replication;
 pub(crate) mod rows;

@@ -12,8 +12,9 @@ use warpsim_catalog::{PieceId, PieceRange};
 use warpsim_recovery::{Failure, HostId, Plan, timeouts};
 use warpsim_store::{DataFile, FileId, Merging, PIECES_IN_A_PACK};
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::{Context, offload};
-use crate::net::bulk::{self, Request};
 use crate::storage::replication::{self, FETCHES};
 
 /// Fewer pieces than this are not worth a pack.

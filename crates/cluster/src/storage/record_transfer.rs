@@ -6,8 +6,9 @@ use warpsim_catalog::{CheckpointId, Commit, PieceRange};
 use warpsim_recovery::{Failure, HostId};
 use warpsim_transport::PeerConnection;
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::Context;
-use crate::net::bulk::{self, Request};
 
 /// These take less than 8 KiB.
 const RANGES_IN_A_PART: usize = 256;

@@ -10,8 +10,9 @@ use warpsim_engine::worker::Checkpoint;
 use warpsim_recovery::{Failure, HostId, Input, Origin, Plan, timeouts};
 use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::{Context, offload};
-use crate::net::bulk::{self, Request};
 use crate::storage::hangs;
 use crate::storage::shared_store::persist;
 

@@ -12,8 +12,9 @@ use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
+use crate::bulk;
+use crate::bulk::Request;
 use crate::context::{Context, offload};
-use crate::net::bulk::{self, Request};
 use crate::storage::shared_store::persist;
 use crate::storage::{hangs, packs, record_transfer, replication};
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
 
-use super::job::outline::{Gathering, Meeting};
 use crate::ids::EndpointId;
 use crate::reduction::Contribution;
+use crate::traffic::collectives::outline::{Gathering, Meeting};
 
 /// The endpoint that a pattern runs on. Its messages and timers come back to the same `[[traffic]]` entry only.
 pub trait Host {

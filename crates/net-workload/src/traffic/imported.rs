@@ -3,12 +3,13 @@
 use warpsim_model::Invalid;
 
 use super::blueprint::Blueprint;
+use super::job::Job;
 use super::job::chakra::{self, ChakraKeys, Replay};
-use super::job::{Job, simai};
 use super::pattern::{AnyPattern, Pattern};
 use super::trace::{Format, Trace, TraceKeys, read};
 use crate::scenario::key_set::Both;
 use crate::state::StateType;
+use crate::traffic::simai;
 
 pub const ABOUT: &str = "The messages of a `file`, with their dependencies.";
 

@@ -7,6 +7,8 @@
 mod batches;
 mod blueprint;
 #[doc(hidden)]
+pub mod collectives;
+#[doc(hidden)]
 pub mod destinations;
 mod endpoint_list;
 mod entries;
@@ -22,6 +24,8 @@ mod rank_grid;
 pub mod rpc;
 mod selection;
 mod shuffle;
+#[doc(hidden)]
+pub mod simai;
 mod size_file;
 mod sizes;
 mod slots;

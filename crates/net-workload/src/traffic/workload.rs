@@ -2,11 +2,11 @@
 
 use warpsim_model::{Bandwidth, Bytes, Random, Summary, Time, Warning};
 
-use super::job::outline::{Gathering, Outline};
 use super::tally::{Tally, Totals};
 use super::volume::{OfferedLoad, Volume};
 use crate::ids::EndpointId;
 use crate::layout::servers::Servers;
+use crate::traffic::collectives::outline::{Gathering, Outline};
 
 /// One `[[traffic]]` entry, apart from any endpoint's progress in it. [`Pattern`](super::Pattern) has the rest.
 pub trait Workload: Send + Sync {

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
-use crate::metrics::procfs::field;
+use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
 
 /// What a user is told to do when memory has run out.

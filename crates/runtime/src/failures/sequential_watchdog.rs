@@ -11,7 +11,7 @@ use rustix::thread::gettid;
 use warpsim_engine::current_event::CurrentEvent;
 
 use crate::failures::memory;
-use crate::metrics::procfs;
+use crate::procfs;
 use crate::shared::SharedHeap;
 use crate::{ProcessFailure, Watchdog, WatchdogLimits};
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::current_event::Call;
 
 use crate::ProcessFailure;
-use crate::metrics::procfs::{self, ran_and_waited};
+use crate::procfs;
+use crate::procfs::ran_and_waited;
 
 /// A speculative call that is seen to take this much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;

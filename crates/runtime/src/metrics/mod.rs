@@ -2,7 +2,6 @@
 
 pub(crate) mod load;
 pub(crate) mod memory_gauge;
-pub(crate) mod procfs;
 pub(crate) mod starvation;
 pub(crate) mod time_breakdown;
 pub(crate) mod timeline;

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::metrics::procfs::ran_and_waited;
+use crate::procfs::ran_and_waited;
 use crate::shared::Region;
 
 /// The period is not a round number, so that samples do not fall in step with the period of a CPU quota.

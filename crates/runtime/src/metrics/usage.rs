@@ -6,7 +6,8 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::metrics::procfs::{self, field};
+use crate::procfs;
+use crate::procfs::field;
 
 /// The processor time of the children that this process had before it ran this program.
 static INHERITED: OnceLock<Duration> = OnceLock::new();

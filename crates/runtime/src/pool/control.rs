@@ -13,7 +13,7 @@ use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 
-use crate::worker::waiting::CorePolicy;
+use crate::waiting::CorePolicy;
 use crate::{ChannelKeys, Job, PausePoint, Progress, WorkerResult, WorkerStats};
 
 /// The argument with which the program is started to make a host's workers. It should then call

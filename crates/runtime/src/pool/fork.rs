@@ -24,10 +24,11 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::failures::process_limit::{PROCESS_ADVICE, explain_refusal};
-use crate::metrics::procfs;
 use crate::pool::control::{self, WorkerConfig};
 use crate::pool::seat;
-use crate::worker::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
+use crate::procfs;
+use crate::threads;
+use crate::threads::{BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{
     ChannelSocket, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, WORKER_COMMAND, Watchdog,
     WatchdogLimits,
@@ -85,7 +86,7 @@ impl Drop for WorkerProcess {
         self.kill();
         let pid = self.pid;
         let is_traced =
-            || crate::metrics::procfs::field(format!("/proc/{}/status", self.id()), "TracerPid:") > Some(0);
+            || crate::procfs::field(format!("/proc/{}/status", self.id()), "TracerPid:") > Some(0);
         if self.status.is_none() && is_traced() {
             // Its debugger hears of its death first, and may keep that to itself for any time.
             let reap =

@@ -25,7 +25,7 @@ use crate::pool::control::WorkerConfig;
 use crate::pool::fork::WorkerProcess;
 use crate::pool::seat::SeatWorkers;
 use crate::shared::Region;
-use crate::worker::waiting::{CorePolicy, OnMachine};
+use crate::waiting::{CorePolicy, OnMachine};
 use crate::{
     ChannelSocket, Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats,
 };

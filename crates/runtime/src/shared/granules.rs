@@ -7,7 +7,7 @@ use std::{io, ptr, slice};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Resource, getrlimit};
 
-use crate::metrics::procfs::field;
+use crate::procfs::field;
 
 /// The size of a piece, which is that of a huge page.
 pub(crate) const GRANULE: usize = 2 << 20;

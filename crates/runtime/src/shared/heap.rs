@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::arena::Arena;
 use super::granules::{AddressSpace, Granules, Pages, shared_slice};
-use crate::witness::undo::UndoableOrSystem;
+use crate::shared::undo::UndoableOrSystem;
 
 /// What `dlmalloc` aligns every allocation to.
 const MALLOC_ALIGNMENT: usize = 2 * size_of::<usize>();

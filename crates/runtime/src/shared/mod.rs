@@ -9,6 +9,7 @@ mod futex;
 mod granules;
 pub(crate) mod heap;
 mod mapping;
+pub(crate) mod undo;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -7,7 +7,6 @@
 
 mod pass;
 mod search;
-pub(crate) mod undo;
 
 use std::hash::RandomState;
 use std::io;
@@ -23,7 +22,8 @@ use self::search::Search;
 use crate::Job;
 use crate::helper::{Config, Helper};
 use crate::pool::control;
-use crate::worker::threads::{self, THREAD_LEFT};
+use crate::threads;
+use crate::threads::THREAD_LEFT;
 
 /// The argument with which the program is started as a witness. It should then call [`Witness::receive`], build the
 /// job's model, and call [`Simulation::witness`](crate::Simulation::witness).
@@ -41,7 +41,7 @@ impl WitnessProcess {
     /// Starts one, and waits until it has built the model.
     pub fn start(job: &Job, handler_limit: Duration) -> io::Result<Self> {
         let others = std::env::var(TUNABLES).map(|others| others + ":").unwrap_or_default();
-        let command = (WITNESS_COMMAND, Some((TUNABLES, others + undo::GLIBC_TUNABLE)));
+        let command = (WITNESS_COMMAND, Some((TUNABLES, others + crate::shared::undo::GLIBC_TUNABLE)));
         let (helper, is_alone) = Helper::start(command, job, handler_limit)?;
         if is_alone { Ok(Self(helper)) } else { Err(io::Error::other(THREAD_LEFT)) }
     }

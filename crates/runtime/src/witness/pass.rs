@@ -16,7 +16,7 @@ use warpsim_engine::current_event::CurrentEvent;
 
 use crate::pool::{control, fork};
 use crate::shared::shared_slice;
-use crate::witness::undo::{Changes, UndoLog};
+use crate::shared::undo::{Changes, UndoLog};
 use crate::{OUT_OF_MEMORY_STATUS, Watchdog, WatchdogLimits, on_out_of_memory};
 
 const WATCH_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };

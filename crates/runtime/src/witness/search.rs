@@ -18,8 +18,8 @@ use warpsim_engine::check::{Finding, Obstacle};
 use warpsim_model::{LpId, mix};
 
 use super::pass::{Agrees, Passes, Report};
-use crate::metrics::procfs;
-use crate::witness::undo::Changes;
+use crate::procfs;
+use crate::shared::undo::Changes;
 
 /// So many states gather calls.
 const GATHERING_STATES: usize = 4;

@@ -1,9 +1,5 @@
 //! A worker process: the loop that joins a Time Warp worker to its host and to the other workers.
 
-pub(crate) mod pause_point;
-pub(crate) mod threads;
-pub(crate) mod waiting;
-
 use std::fmt::Debug;
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -26,7 +22,7 @@ use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::pool::{fork, seat};
 use crate::shared::{AddressSpace, Futex, GRANULE, Pages, Region, SharedHeap, Sleep};
 use crate::sockets::{Sockets, WorkerTransport};
-use crate::worker::waiting::Waiter;
+use crate::waiting::Waiter;
 use crate::{Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, on_out_of_memory};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -63,7 +59,7 @@ impl Template {
         let host = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let config: WorkerConfig = control::read(&host)?;
         fork::die_with(config.host_pid)?;
-        threads::confine_rayon()?;
+        crate::threads::confine_rayon()?;
         let receive = |_| fork::receive_socket(&host)?.1.ok_or(rustix::io::Errno::MFILE.into());
         let sockets = config.keys.iter().map(receive).collect::<io::Result<_>>()?;
         Ok(Self { host, config, sockets })

@@ -1,22 +1,7 @@
-//! Choosing among a sweep's designs: which are run, which are the best, and which of those are run again as packets.
-//!
-//! | module | what it does |
-//! | --- | --- |
-//! | `filter` | `--where` |
-//! | `merit` | `--by` |
-//! | `ranking` | the designs in order, and the Pareto front |
-//! | `finalists`, `refinement` | `--refine` |
-//! | `answer` | all that in words |
-//! | `dry_run`, `timing` | `--dry-run` |
+//! How a user chooses among a sweep's designs: `--where` in `filter`, `--by` in `merit`, and the other flags.
 
-pub(crate) mod answer;
-pub(crate) mod dry_run;
 pub(crate) mod filter;
-pub(crate) mod finalists;
 pub(crate) mod merit;
-pub(crate) mod ranking;
-pub(crate) mod refinement;
-mod timing;
 
 use std::num::NonZeroUsize;
 

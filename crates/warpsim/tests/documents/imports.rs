@@ -142,9 +142,6 @@ fn is_in_the_model_api(module: &str) -> bool {
     ["change", "context", "credits", "event", "kernel", "model", "wires"].contains(&name)
 }
 
-/// The crates whose folders still form circles.
-const TANGLED: &[&str] = &["cluster", "net-credit", "net-workload", "runtime", "study"];
-
 #[test]
 fn no_crate_has_a_circle_of_imports() {
     let mut found = BTreeMap::new();
@@ -153,7 +150,6 @@ fn no_crate_has_a_circle_of_imports() {
         for (of, imports) in [("folders", among_neighbours(&of_files)), ("files", of_files)] {
             let mut circles = circles(&imports);
             circles.retain(|module, _| !(folder.ends_with("model") && is_in_the_model_api(module)));
-            circles.retain(|_, _| of == "files" || !TANGLED.iter().any(|name| folder.ends_with(name)));
             found.extend((!circles.is_empty()).then_some(((folder.clone(), of), circles)));
         }
     }

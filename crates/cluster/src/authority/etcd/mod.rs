@@ -14,7 +14,7 @@ use grpc::{Answer, Connection};
 use site::Site;
 use warpsim_recovery::{Proposal, RunState, timeouts};
 
-use crate::authority::shared_ids::last_commits;
+use crate::shared_ids::last_commits;
 use crate::storage::shared_store::run_key;
 use crate::{ETCD_REFUSAL, Error, Settings, build_hash};
 use warpsim_model::Time;

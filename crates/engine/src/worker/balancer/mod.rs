@@ -9,15 +9,13 @@ mod crew;
 mod planner;
 mod queues;
 
-pub(super) use planner::{Part, starting_at};
+pub(super) use planner::{EVENT_TIME, Part, starting_at};
 use planner::{Planner, Rounds};
 use warpsim_model::{Segment, Time};
 
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
 
-/// About what an event takes.
-pub(super) const EVENT_TIME: u64 = 100;
 /// Even in a balanced round, workers are assumed to wait for `1 / LEAST_WAIT` of it, so that reviews never stop.
 const LEAST_WAIT: u64 = 16;
 /// Rounds are even if the busiest worker exceeds its share by less than `1 / EVEN`.

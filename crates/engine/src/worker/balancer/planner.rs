@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use warpsim_model::{Segment, Time};
 
-use super::EVENT_TIME;
 use super::queues::deal;
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
@@ -22,6 +21,8 @@ const LEAST_PART: f64 = 4.0;
 /// How much more a block's events cost for each factor of two between its weight and the ideal weight. A large block
 /// outgrows the cache, and a small one sends more of its events by mail.
 const MISFIT: f64 = 0.05;
+/// About what an event takes.
+pub(in crate::worker) const EVENT_TIME: u64 = 100;
 /// An event that is advanced adds so much to its block's weight, since all of a quantum's lie in the cache at once, with their queues.
 const ADVANCED_WEIGHT: f64 = 3.0;
 /// A cut that is made again is kept for so many times as long as it has been known.

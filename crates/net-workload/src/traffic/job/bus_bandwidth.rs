@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use warpsim_model::{Bytes, Portable, Time};
 
 use super::choice::quoted;
-use super::collective::{Collective, Operation, Protocol};
+use crate::traffic::collectives::collective::{Collective, Operation, Protocol};
 use crate::traffic::tally::{Tally, Totals};
 
 /// Sizes that agree in so many leading bits are listed together, since a job may have millions of different ones.

@@ -7,11 +7,11 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize};
 use warpsim_model::{Bytes, Invalid};
 
-use super::collective::{Algorithm, Collective, Operation, Spread};
 use super::layout::Layout;
 use super::library;
 use crate::scenario::text_or_table::text_or_table;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective, Operation, Spread};
 
 /// A scenario's `algorithm`: one name for all operations, or a name for each of some.
 #[derive(Clone, Copy, Default)]

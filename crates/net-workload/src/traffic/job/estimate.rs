@@ -2,10 +2,10 @@
 
 use warpsim_model::{Bytes, Invalid};
 
-use super::collective::{Algorithm, Collective};
 use super::library;
 use super::slices::Slices;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective};
 use crate::traffic::volume::{Cost, Volume};
 
 /// The work of all ranks together.

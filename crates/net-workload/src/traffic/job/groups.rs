@@ -2,13 +2,13 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::collective::{Algorithm, Collective};
-use super::in_network::InNetwork;
 use super::program::{Group, Program, Task};
-use super::rings::{Rings, Seat};
 use crate::ids::EndpointId;
 use crate::reduction::TreeId;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective};
+use crate::traffic::collectives::in_network::InNetwork;
+use crate::traffic::collectives::rings::{Rings, Seat};
 use crate::traffic::members::Members;
 use crate::traffic::workload::Partners;
 

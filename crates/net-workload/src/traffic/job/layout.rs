@@ -2,10 +2,10 @@
 
 use num_integer::gcd;
 
-use super::axes::Axes;
-use super::collective::Spread;
-use super::rings;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::axes::Axes;
+use crate::traffic::collectives::collective::Spread;
+use crate::traffic::collectives::rings;
 
 /// Of one or more groups that have the same number of ranks.
 pub struct Layout {

@@ -10,30 +10,19 @@
 //! ```
 
 mod account;
-mod axes;
 mod bus_bandwidth;
 pub mod chakra;
-mod choice;
-mod collective;
+pub(super) mod choice;
 mod description;
-mod double_tree;
-mod estimate;
-mod group;
+pub(super) mod estimate;
 mod groups;
-mod in_network;
 pub mod inference;
-mod layout;
+pub(super) mod layout;
 mod library;
-pub mod outline;
-mod part;
-mod pattern;
-mod phase;
-mod program;
-mod rail_trees;
+pub(super) mod pattern;
+pub(super) mod program;
 mod rank;
 pub mod repeated;
-mod rings;
-pub mod simai;
 mod slices;
 mod small_map;
 mod split;

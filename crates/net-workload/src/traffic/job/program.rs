@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Summary, Time, Warning};
 
-use super::collective::Collective;
-pub use super::group::Group;
 use super::split::Split;
 use super::transformer::grid::Grid;
 use crate::state::State;
+use crate::traffic::collectives::collective::Collective;
+pub use crate::traffic::collectives::group::Group;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::slots::LOCAL;
 use crate::traffic::tally::{Tally, Totals};

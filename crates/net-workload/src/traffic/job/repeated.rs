@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Invalid, Portable, Random, Time, Warning};
 
 use super::choice::{self, Named};
-use super::collective::{Algorithm, Collective, Operation};
 use super::estimate::Estimate;
 use super::layout::Layout;
 use super::pattern::Job;
 use super::program::{Group, Planned, Program, Task};
 use crate::scenario::key_set::Both;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective, Operation};
 use crate::traffic::sizes::{Size, Sizes};
 
 pub const ABOUT: &str = "Groups do a collective `operation`, in steps that each wait for the one before.";

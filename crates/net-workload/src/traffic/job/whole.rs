@@ -2,18 +2,18 @@
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use super::collective::{Algorithm, Collective};
 use super::groups::Groups;
 use super::library;
 use super::library::gpu::{Gpu, Sent};
-use super::outline::{Action, Gathering, Kind, Outline, Stage};
-use super::phase::Exchange;
 use super::program::{Group, Planned, Program};
-use super::rings::Seat;
 use super::slices::Slices;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::layout::servers::Servers;
+use crate::traffic::collectives::collective::{Algorithm, Collective};
+use crate::traffic::collectives::outline::{Action, Gathering, Kind, Outline, Stage};
+use crate::traffic::collectives::phase::Exchange;
+use crate::traffic::collectives::rings::Seat;
 use crate::traffic::members::Members;
 
 pub fn outline<'a, P: Program>(gathering: Gathering, job: Setting<'a, P>) -> Box<dyn Outline + 'a> {

@@ -114,6 +114,7 @@ pub fn vary_flood_limits(dice: &mut Dice, keys: &mut Value) {
 pub fn add_weights(dice: &mut Dice, keys: &mut Value) {
     let weights = dice.maybe(0.2, |dice| [(); 8].map(|()| dice.pick(&[1, 2, 7, 1000])));
     keys["router"]["class_weights"] = json!(weights);
+    keys["router"]["scheduler"] = json!(weights.map(|_| "priority"));
 }
 
 fn bytes(count: u64) -> String {

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use prost::Message;
 
-use crate::traffic::job::collective::Operation;
+use crate::traffic::collectives::collective::Operation;
 
 /// The first message of a file.
 #[derive(Message)]

@@ -15,7 +15,7 @@ use super::keys::Flaw;
 use super::pytorch::ProcessGroup;
 use crate::scenario::keys::Keys;
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::collective::Collective;
+use crate::traffic::collectives::collective::Collective;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::program::Group;
 

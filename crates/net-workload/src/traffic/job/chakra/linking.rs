@@ -18,8 +18,8 @@ use super::work::Work;
 use super::{cycles, turns};
 use crate::traffic::batches;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective, Operation};
 use crate::traffic::job::choice::{self, quoted};
-use crate::traffic::job::collective::{Algorithm, Collective, Operation};
 use crate::traffic::job::program::{CONFIRMED, Task};
 
 /// How many nodes of a cycle a refusal names.

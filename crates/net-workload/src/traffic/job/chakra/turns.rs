@@ -13,7 +13,7 @@ use warpsim_model::{Bytes, Time};
 use super::graph::Graph;
 use crate::scenario::keys::LONGEST_DELAY;
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::collective::Collective;
+use crate::traffic::collectives::collective::Collective;
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::program::{Bookings, Resource, Task};
 use crate::traffic::volume::LONGEST;

@@ -11,7 +11,7 @@ use super::requests::{MOST, Request, RequestKeys};
 use super::scheduler::Limits;
 use crate::link::{BANDWIDTHS, BIT_PICOSECONDS_PER_BYTE};
 use crate::scenario::key_set::Both;
-use crate::traffic::job::collective::{Algorithm, Collective, Operation};
+use crate::traffic::collectives::collective::{Algorithm, Collective, Operation};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::grid::Kind::{Expert, Pipeline, Tensor};

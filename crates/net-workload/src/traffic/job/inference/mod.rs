@@ -19,7 +19,7 @@ use super::pattern::Ranks;
 use crate::ids::EndpointId;
 use crate::latency_figures::{distribution, spread};
 use crate::layout::servers::Servers;
-use crate::traffic::job::outline::{Gathering, Outline};
+use crate::traffic::collectives::outline::{Gathering, Outline};
 use crate::traffic::{Conclusion, Host, Pattern, Tally, Totals, Volume, Workload};
 
 pub const ABOUT: &str = "A transformer serves requests, which are batched as they come.";

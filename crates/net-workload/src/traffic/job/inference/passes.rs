@@ -5,7 +5,7 @@ use warpsim_model::{Bytes, Portable, Random, Time};
 
 use super::instances::{Instances, Role};
 use super::requests::Request;
-use crate::traffic::job::collective::Collective;
+use crate::traffic::collectives::collective::Collective;
 use crate::traffic::job::program::{Group, Planned, Program, Task, take_tags};
 use crate::traffic::job::transformer::Transformer;
 use crate::traffic::job::transformer::experts::Way;

@@ -10,9 +10,10 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::scenario::server_keys::{Library, Machine};
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::collective::Algorithm::{self, *};
-use crate::traffic::job::collective::Operation::*;
-use crate::traffic::job::collective::{Collective, Protocol, Spread};
+use crate::traffic::collectives::collective::Algorithm;
+use crate::traffic::collectives::collective::Algorithm::*;
+use crate::traffic::collectives::collective::Operation::*;
+use crate::traffic::collectives::collective::{Collective, Protocol, Spread};
 
 /// The share of a ring's rate that trees reach.
 const TREE_SHARE: f64 = 0.708;

@@ -9,10 +9,10 @@ mod mpi;
 use warpsim_model::Time;
 
 use self::gpu::Gpu;
-use super::collective::{Algorithm, Collective};
 use crate::host_costs::HostCosts;
 use crate::scenario::server_keys::LibraryKind;
 use crate::traffic::blueprint::Blueprint;
+use crate::traffic::collectives::collective::{Algorithm, Collective};
 
 fn kind(entry: &Blueprint) -> LibraryKind {
     let library = entry.host_costs().library();

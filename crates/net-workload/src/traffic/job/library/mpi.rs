@@ -1,8 +1,9 @@
 //! MPICH's fixed thresholds.
 
-use crate::traffic::job::collective::Algorithm::{self, *};
-use crate::traffic::job::collective::Collective;
-use crate::traffic::job::collective::Operation::*;
+use crate::traffic::collectives::collective::Algorithm;
+use crate::traffic::collectives::collective::Algorithm::*;
+use crate::traffic::collectives::collective::Collective;
+use crate::traffic::collectives::collective::Operation::*;
 
 const KIB: u64 = 1 << 10;
 

@@ -16,7 +16,7 @@ use super::stage::Stage;
 use crate::scenario::key_set::Both;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::job::collective::{Algorithm, Operation};
+use crate::traffic::collectives::collective::{Algorithm, Operation};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::experts;

@@ -6,7 +6,7 @@
 
 use warpsim_model::Bytes;
 
-use super::part::Part;
+use crate::traffic::collectives::part::Part;
 
 /// More chunks add steps, and fewer take longer to fill the trees. The two balance if there are √(height × vector / this),
 /// where a message's latency is worth about four times this on the wire.

@@ -3,9 +3,9 @@
 use serde_json::{Map, Value};
 use warpsim_command::figures;
 
-use super::merit::in_words;
-use super::ranking::{Design, Finalist, Ranking, Refinement, TOO_CLOSE};
+use crate::choice::merit::in_words;
 use crate::columns::{align, headed, short_keys};
+use crate::screening::ranking::{Design, Finalist, Ranking, Refinement, TOO_CLOSE};
 
 /// Of more designs than this, only the best and the front are listed.
 pub(crate) const MOST_LISTED: usize = 40;
@@ -161,7 +161,7 @@ fn price(amount: f64) -> String {
     figures::show("price", amount, 4)
 }
 
-pub(super) fn with(overrides: &[String]) -> String {
+pub(crate) fn with(overrides: &[String]) -> String {
     if overrides.is_empty() { String::new() } else { format!(", with {},", overrides.join(" ")) }
 }
 

@@ -3,8 +3,8 @@
 use serde_json::json;
 use warpsim_command::figures;
 
-use super::ranking::{Finalist, Ranking, Refinement, fit_mean, mean};
 use crate::plan::{Finalists, Plan};
+use crate::screening::ranking::{Finalist, Ranking, Refinement, fit_mean, mean};
 use crate::status::Status;
 use crate::summary::Row;
 

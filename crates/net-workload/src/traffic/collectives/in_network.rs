@@ -6,8 +6,8 @@
 use smallvec::SmallVec;
 use warpsim_model::Bytes;
 
-use super::part::Part;
 use crate::reduction::Portion;
+use crate::traffic::collectives::part::Part;
 
 /// A rail's share has so many chunks, unless they would be smaller than this. Each pays the latency of the tree.
 const MOST_CHUNKS: u64 = 32;

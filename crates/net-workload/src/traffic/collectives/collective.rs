@@ -1,4 +1,4 @@
-//! A collective operation, as the [phases](super::phase) that its algorithm takes.
+//! A collective operation, as the [phases](crate::traffic::collectives::phase) that its algorithm takes.
 //!
 //! It is never expanded whole: a rank asks for its own next step, which costs the same in a group of any size.
 
@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use warpsim_model::{Bytes, Portable, Time};
 
-use super::axes;
-use super::in_network;
-use super::part::Part;
-use super::phase::Direction::{FromRoot, ToRoot};
-use super::phase::Order::{FurthestFirst, NearestFirst};
-use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
-use super::phase::{Exchange, Phase};
-use super::rail_trees::RailTrees;
 use crate::host_costs::HostCosts;
 use crate::reduction::Portion;
+use crate::traffic::collectives::axes;
+use crate::traffic::collectives::in_network;
+use crate::traffic::collectives::part::Part;
+use crate::traffic::collectives::phase::Direction::{FromRoot, ToRoot};
+use crate::traffic::collectives::phase::Order::{FurthestFirst, NearestFirst};
+use crate::traffic::collectives::phase::Share::{MostToFurthest, MostToNearest, Whole};
+use crate::traffic::collectives::phase::{Exchange, Phase};
+use crate::traffic::collectives::rail_trees::RailTrees;
 
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
 const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
@@ -87,7 +87,7 @@ pub enum Algorithm {
     Axes,
 }
 
-/// How a [GPU library](super::library::gpu) moves its messages.
+/// How a [GPU library](crate::traffic::job::library::gpu) moves its messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 #[serde(rename_all = "kebab-case")]
 pub enum Protocol {
@@ -169,7 +169,7 @@ pub struct Collective {
 pub struct Spread {
     /// Each run of so many of a group's ranks is in one server.
     pub per_server: u32,
-    /// The most servers that a group has, and the most [rings](super::rings) that one can have.
+    /// The most servers that a group has, and the most [rings](crate::traffic::collectives::rings) that one can have.
     pub servers: u32,
     pub rings: u32,
     /// The box of chips that each fills, if any.

@@ -17,7 +17,7 @@ const MOST_THREADS: usize = 8;
 const PATIENCE: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(12)];
 
 /// The mean of some estimates.
-pub(super) struct Timing {
+pub(crate) struct Timing {
     pub core_s: f64,
     pub count: usize,
     /// Whether some were still going on, so that it is too low.
@@ -25,7 +25,7 @@ pub(super) struct Timing {
 }
 
 /// It may leave threads at work, so the process should end soon after.
-pub(super) fn time_estimates(points: &[&Point], models: &[ModelKind]) -> Option<Timing> {
+pub(crate) fn time_estimates(points: &[&Point], models: &[ModelKind]) -> Option<Timing> {
     let jobs = Arc::new(Mutex::new(Vec::from_iter(sample(points, SAMPLE).map(|point| point.job.clone()))));
     let ((sender, reports), began) = (mpsc::channel(), Instant::now());
     for thread in 0..scheduler::cores().min(MOST_THREADS) {

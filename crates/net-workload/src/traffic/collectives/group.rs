@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-/// Evenly spaced ranks, or whatever else [`Program::member`](super::program::Program::member) makes of it.
+/// Evenly spaced ranks, or whatever else [`Program::member`](crate::traffic::job::program::Program::member) makes of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Group {
     pub first: u32,

@@ -5,7 +5,7 @@ use std::io;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::metrics::procfs;
+use crate::procfs;
 
 /// The exit status of a template that has more than one thread. It is `EBUSY`.
 pub(crate) const THREADS_STATUS: u8 = 16;

@@ -2,11 +2,11 @@
 
 use warpsim_model::{Bytes, Time};
 
-use super::double_tree::DoubleTree;
-use super::in_network::InNetwork;
-use super::part::Part;
-use super::rail_trees::RailTrees;
 use crate::host_costs::HostCosts;
+use crate::traffic::collectives::double_tree::DoubleTree;
+use crate::traffic::collectives::in_network::InNetwork;
+use crate::traffic::collectives::part::Part;
+use crate::traffic::collectives::rail_trees::RailTrees;
 
 /// A chain has so many chunks for each rank, so that filling it takes little of its time, unless they would be too small.
 const CHUNKS_PER_RANK: u64 = 8;

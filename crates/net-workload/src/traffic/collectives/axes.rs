@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use warpsim_model::{Bytes, Portable};
 
-use super::phase::{Exchange, Phase};
 use crate::ids::EndpointId;
+use crate::traffic::collectives::phase::{Exchange, Phase};
 
 const MOST_AXES: usize = 4;
 

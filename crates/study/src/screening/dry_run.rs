@@ -4,8 +4,6 @@ use serde_json::{Value, json};
 use warpsim_command::figures;
 use warpsim_command::forecast::{SLOW_RUN, roughly};
 
-use super::answer::with;
-use super::timing::{Timing, time_estimates};
 use crate::arguments::Fidelity;
 use crate::columns::{align, headed, short_keys};
 use crate::display::print;
@@ -13,6 +11,8 @@ use crate::flags::Flags;
 use crate::plan::{Finalists, Plan};
 use crate::point::Point;
 use crate::scenario::ModelKind;
+use crate::screening::answer::with;
+use crate::screening::timing::{Timing, time_estimates};
 use crate::status::Status;
 
 /// A plan's runs that are not over, and what they would take.

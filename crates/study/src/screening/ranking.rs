@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use super::merit::{self, Merit};
 use crate::arguments::Fidelity;
+use crate::choice::merit;
+use crate::choice::merit::Merit;
 use crate::plan::Plan;
 use crate::status::{OUT_OF_MEMORY, Status};
 use crate::summary::Row;
@@ -91,13 +92,13 @@ fn fit_result(status: &Status) -> Option<&Value> {
 }
 
 /// The mean over some runs, if each has the figure.
-pub(super) fn mean<'a>(merit: &Merit, results: impl Iterator<Item = Option<&'a Value>>) -> Option<f64> {
+pub(crate) fn mean<'a>(merit: &Merit, results: impl Iterator<Item = Option<&'a Value>>) -> Option<f64> {
     let values: Vec<f64> = results.map(|result| merit.find(result?)?.value).collect::<Option<_>>()?;
     (!values.is_empty()).then(|| values.iter().sum::<f64>() / values.len() as f64)
 }
 
 /// The same, if each is fit to be chosen.
-pub(super) fn fit_mean<'a>(merit: &Merit, runs: impl Iterator<Item = &'a Status>) -> Option<f64> {
+pub(crate) fn fit_mean<'a>(merit: &Merit, runs: impl Iterator<Item = &'a Status>) -> Option<f64> {
     mean(merit, runs.map(fit_result))
 }
 

@@ -3,15 +3,15 @@
 //! They follow from the estimates alone, so the same command picks the same ones, and goes on where it stopped. Under
 //! `--refine-set` they are estimated again too, so that an error compares like with like.
 
-use super::ChoiceFlags;
-use super::ranking::Ranking;
 use crate::arguments::Fidelity;
 use crate::candidates::{Candidate, Reader};
+use crate::choice::ChoiceFlags;
 use crate::display;
 use crate::failure::Failure;
 use crate::plan::{Finalists, Plan};
 use crate::point::{self, Point};
 use crate::scenario::ModelKind;
+use crate::screening::ranking::Ranking;
 
 /// So many of a sweep's runs stand for its finalists, until those are known.
 const SAMPLE: usize = 8;

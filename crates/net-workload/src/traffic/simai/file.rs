@@ -3,7 +3,7 @@
 use warpsim_model::{Bytes, Time};
 
 use crate::text_file::{self, Flaw, at};
-use crate::traffic::job::collective::Operation;
+use crate::traffic::collectives::collective::Operation;
 use crate::traffic::trace::read::fields::{Terms, unexpected, whole};
 
 const HEAD: &str =

@@ -29,7 +29,7 @@ pub(crate) enum Request {
     Publication,
     /// I have synced those files.
     Kept,
-    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::publishing::keepers).
+    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::ending::keepers).
     Verdict,
     /// Send me this commit's record [in parts](crate::storage::record_transfer), since I have no sound one.
     GetRecord(CheckpointId),

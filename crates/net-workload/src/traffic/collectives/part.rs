@@ -13,7 +13,7 @@ pub struct Part {
     /// It sends to each other rank of its server, which has so many, a message of a size of its own.
     pub to_server: Option<(u32, Bytes)>,
     pub receives: u32,
-    /// Who sends those, where they come in [slices](super::slices).
+    /// Who sends those, where they come in [slices](crate::traffic::job::slices).
     pub senders: SmallVec<[u32; 4]>,
     /// Of those, the ones that it does not reduce, even if the phase does.
     pub only_copied: u32,

@@ -1,13 +1,13 @@
 //! An allreduce in chunks that follow each other through three stages: each server's ranks reduce the vector and keep a share
-//! each, a [double tree](super::double_tree) on each rail reduces that share, and the servers' ranks collect the sums.
+//! each, a [double tree](crate::traffic::collectives::double_tree) on each rail reduces that share, and the servers' ranks collect the sums.
 //!
 //! Within a server each rank has a message for every other. Together those load the ports as a chain for each NIC would, or
 //! as a switch that reduces does.
 
 use warpsim_model::Bytes;
 
-use super::double_tree::DoubleTree;
-use super::part::Part;
+use crate::traffic::collectives::double_tree::DoubleTree;
+use crate::traffic::collectives::part::Part;
 
 /// More chunks add steps, and fewer take longer to fill the stages. The two balance at √(stages × share / this).
 const CHUNK_SCALE: Bytes = Bytes(128 << 10);

@@ -4,16 +4,16 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use super::collective::{Collective, Operation};
-use super::group::Group;
 use crate::ids::EndpointId;
+use crate::traffic::collectives::collective::{Collective, Operation};
+use crate::traffic::collectives::group::Group;
 
 /// Messages that a host takes together. Two of an entry that are equal have the same messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Gathering(pub(super) Kind);
+pub struct Gathering(pub(crate) Kind);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     /// That of one group, or of all that its ranks' teams have beside it. Its program's `sizing` gives its messages' sizes.
     Collective { collective: Collective, group: Group, sizing: u8, has_teams: bool },
     /// A message from each rank of one leader's team to its partner in another's.
@@ -32,7 +32,7 @@ pub struct Meeting {
 impl Gathering {
     /// There is none for an operation that lets some ranks finish before others have begun.
     #[inline]
-    pub(super) fn of(collective: Collective, group: Group, sizing: u8, has_teams: bool) -> Option<Self> {
+    pub(crate) fn of(collective: Collective, group: Group, sizing: u8, has_teams: bool) -> Option<Self> {
         use Operation::*;
         let awaits_all =
             matches!(collective.operation, Allreduce | Allgather | ReduceScatter | Alltoall | Barrier);
@@ -44,7 +44,7 @@ impl Gathering {
         }))
     }
 
-    pub(super) fn convoy(leaders: [u32; 2], size: Bytes) -> Self {
+    pub(crate) fn convoy(leaders: [u32; 2], size: Bytes) -> Self {
         Self(Kind::Convoy { leaders, size: size.max(Bytes(1)) })
     }
 }
