@@ -9,7 +9,7 @@
 //! and after anything else has drawn a random number, as a lossy link does.
 
 use std::fmt::{self, Debug};
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Time, prefetch_at};
@@ -70,6 +70,8 @@ impl Backlog {
         } else if self.compressed.is_none() && 1 + self.stored.len() < STORED {
             self.stored.push(message);
         } else {
+            // Without a copy of its own, every message would be put together on the stack, and reading it back stalls.
+            let message = black_box(message);
             self.compressed.get_or_insert_with(|| Compressed::new(flow, &message)).push(message, network);
         }
     }
@@ -95,8 +97,12 @@ impl Backlog {
 
     #[inline(never)]
     fn replace_front(&mut self, network: &Network) {
-        self.front = (!self.stored.is_empty()).then(|| self.stored.remove(0));
-        if self.compressed.is_some() && self.front.is_none() {
+        if let Some(&next) = self.stored.first() {
+            self.front = Some(next);
+            self.stored.remove(0);
+        } else if self.compressed.is_none() {
+            self.front = None;
+        } else {
             self.refill(network);
         }
     }

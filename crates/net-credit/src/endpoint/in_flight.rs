@@ -18,6 +18,8 @@ use super::unanswered::{Answer, Unanswered};
 
 /// A list with room for more attempts than this gives back what it does not need.
 const SHORT: usize = 32;
+/// One with no more attempts than this keeps those that have been answered among them.
+const THIN: usize = 24;
 /// A list drops what has been answered before it grows past these lengths, and when its bits run out. That can't go by
 /// its capacity, which is no part of the state.
 const TRIMMED_AT: [usize; 2] = [4, 16];
@@ -137,6 +139,21 @@ impl InFlight {
         }
         if self.answered.leading_zeros() == 0 {
             self.tidy();
+            self.thin_out(sequence / u32::BITS, u32::BITS);
+        }
+    }
+
+    /// Now and then takes the answered attempts out of a tidy list, or one slow answer would keep all the later ones there.
+    /// This is the `nth` chance, of which there is one for every so many attempts.
+    #[inline]
+    fn thin_out(&mut self, nth: u32, every: u32) {
+        let length = self.recent.len();
+        if length > THIN && (nth as usize).is_multiple_of((length / 4 / every as usize).next_power_of_two()) {
+            // Those from the oldest plain one on must stay where their bits say.
+            let mut places = (0..length).rev();
+            let with_bits = (u32::BITS - self.plain.leading_zeros()) as usize;
+            self.recent.retain(|it| (places.next() < Some(with_bits)) | (it.piece.payload > 0));
+            self.release_spare();
         }
     }
 
@@ -161,24 +178,25 @@ impl InFlight {
         }
     }
 
-    /// The piece that an acknowledgement settles, unless another attempt's has already done so.
+    /// Has `settle` take the piece that an acknowledgement settles, unless another attempt's has already done so. A piece
+    /// that was returned would pass through memory, which stalls.
     #[inline(always)]
-    pub fn acknowledge(
+    pub fn acknowledge<T>(
         &mut self,
         ack: &Header,
-        now: Time,
-        transport: &Transport,
-    ) -> Result<Option<Piece>, Impossible> {
+        (now, transport): (Time, &Transport),
+        settle: impl FnOnce(Piece) -> T,
+    ) -> Result<Option<T>, Impossible> {
         let Header { source: destination, sequence, transmission, .. } = *ack;
         if now - transmission > transport.retransmit_after {
             self.note_late_answer();
         }
         let bit = self.plain & bit_of(self.next_sequence.wrapping_sub(sequence).wrapping_sub(1) as usize);
         if bit == 0 {
-            return self.acknowledge_otherwise(sequence, transmission);
+            return Ok(self.acknowledge_otherwise(sequence, transmission)?.map(settle));
         }
         (self.plain, self.answered) = (self.plain ^ bit, self.answered | bit);
-        Ok(Some(Piece { destination, sequence, payload: self.usual_payload }))
+        Ok(Some(settle(Piece { destination, sequence, payload: self.usual_payload })))
     }
 
     #[cold]
@@ -207,6 +225,7 @@ impl InFlight {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;
             self.tidy();
+            self.thin_out(sequence, 1);
             return Ok(Some(piece));
         }
         let late =
@@ -374,6 +393,28 @@ mod tests {
     use warpsim_net_topology::packet::Packet;
 
     #[test]
+    fn one_slow_answer_does_not_keep_the_later_attempts_in_the_list() {
+        let transport = Transport::new(&toml::from_str("").unwrap(), false).unwrap();
+        // Answers come while their attempts still have bits, or after that.
+        for lag in [3, 40] {
+            let mut list = InFlight::default();
+            let answer = |list: &mut InFlight, sequence: u32| {
+                let ack = Packet::new(EndpointId(1), EndpointId(0), Time(sequence.into()), sequence, 0);
+                let settled = list.acknowledge(&ack, (Time(5000), &transport), |it| it).unwrap();
+                assert_eq!(settled.map(|it| it.sequence), Some(sequence));
+            };
+            for sequence in 0..5000 {
+                list.push(Time(sequence.into()), Piece { destination: EndpointId(1), sequence, payload: 9 });
+                if sequence > lag {
+                    answer(&mut list, sequence - lag);
+                }
+                assert!(list.recent.capacity() <= 128, "{} attempts are kept", list.recent.len());
+            }
+            answer(&mut list, 0);
+        }
+    }
+
+    #[test]
     fn each_answer_settles_its_own_piece_once_and_a_restored_list_goes_on_alike() {
         let given = toml::from_str("retransmit_after = '300ps'\nmax_retries = 0").unwrap();
         let transport = Transport::new(&given, false).unwrap();
@@ -395,10 +436,10 @@ mod tests {
                     let reach = if random.chance(0.1) { awaited.len() } else { awaited.len().min(3) };
                     let (sent, piece) = awaited.remove(random.below(reach as u64) as usize);
                     let ack = Packet::new(piece.destination, EndpointId(99), sent, piece.sequence, 0);
-                    let settled = list.acknowledge(&ack, now, &transport).unwrap();
+                    let settled = list.acknowledge(&ack, (now, &transport), |it| it).unwrap();
                     assert_eq!(format!("{settled:?}"), format!("{:?}", Some(piece)));
-                    assert!(restored.acknowledge(&ack, now, &transport).is_ok());
-                    assert!(restored.acknowledge(&ack, now, &transport).is_err());
+                    assert!(restored.acknowledge(&ack, (now, &transport), |it| it).is_ok());
+                    assert!(restored.acknowledge(&ack, (now, &transport), |it| it).is_err());
                 }
                 if random.chance(0.01) {
                     let mut overdue = Vec::new();

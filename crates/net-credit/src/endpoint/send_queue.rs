@@ -89,10 +89,15 @@ impl SendQueue {
     #[inline(always)]
     pub fn on_ack(&mut self, ack: &Packet, now: Time, network: &Network) -> Result<Option<u32>, Impossible> {
         self.outbox.note_answer(ack.source);
-        let settled = self.in_flight.acknowledge(ack, now, &network.transport)?;
-        let Some(piece) = settled else { return Ok(None) };
-        self.outbox.open_window(piece, &network.transport);
-        Ok(Some(piece.sequence))
+        self.in_flight.acknowledge(
+            ack,
+            (now, &network.transport),
+            #[inline(always)]
+            |piece| {
+                self.outbox.open_window(piece, &network.transport);
+                piece.sequence
+            },
+        )
     }
 
     /// Marks what is overdue for a retry, or gives it up.

@@ -97,7 +97,8 @@ impl Inbox {
         let message = Incoming::new(source, manifest, transport.packets(manifest.size) as u32);
         match position(&self.slots, Incoming::is_vacant) {
             Some(free) => self.slots[free] = message,
-            None => self.overflow.insert(message),
+            // Without a copy of its own, the other would pass through the stack, which stalls.
+            None => self.overflow.insert(std::hint::black_box(message)),
         }
     }
 

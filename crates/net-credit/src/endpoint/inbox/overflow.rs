@@ -40,7 +40,8 @@ impl Overflow {
         // Whether it has any buckets can't be foreseen. If not, it fetches what is in the cache already.
         let bucket = self.buckets.as_ptr().wrapping_add(self.bucket_of(source)).cast::<u8>();
         let start = std::hint::select_unpredictable(self.filed == 0, std::ptr::from_ref(self).cast(), bucket);
-        (0..size_of::<Bucket>()).step_by(64).for_each(|offset| prefetch_at(start.wrapping_add(offset)));
+        const _: () = assert!(size_of::<Bucket>() == 192);
+        [0, 64, 128, 191].into_iter().for_each(|offset| prefetch_at(start.wrapping_add(offset)));
     }
 
     #[inline(never)]
