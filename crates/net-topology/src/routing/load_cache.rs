@@ -6,6 +6,7 @@
 
 use smallvec::SmallVec;
 use warpsim_model::Time;
+use warpsim_model::kernel::with_avx2;
 
 use super::tie_break::{self, best_in_word, best_of_words, holder, lowest_in_word, rank};
 use crate::containers::port_set::{PortSet, bits};
@@ -73,11 +74,21 @@ impl LoadCache {
         {
             return Some(winner);
         }
-        best_of_words(ports, seed, |first, word| {
-            let known = self.words.iter().position(|known| known.ports == (first, word));
-            let place = known.unwrap_or_else(|| self.add((first, word), now));
-            self.words[place].best(if known.is_some() { 0 } else { word }, (seed, now), &cost)
-        })
+        with_avx2(
+            #[inline(always)]
+            || {
+                best_of_words(
+                    ports,
+                    seed,
+                    #[inline(always)]
+                    |first, word| {
+                        let known = self.words.iter().position(|known| known.ports == (first, word));
+                        let place = known.unwrap_or_else(|| self.add((first, word), now));
+                        self.words[place].best(if known.is_some() { 0 } else { word }, (seed, now), &cost)
+                    },
+                )
+            },
+        )
     }
 
     fn add(&mut self, ports: (u32, u64), since: Time) -> usize {
@@ -94,24 +105,20 @@ impl Word {
         let Self { ports: (first, word), since, .. } = *self;
         let (port, narrow) =
             (|bit: u32| PortId((first + bit) as u16), |value: u64| value.min(GREAT as u64) as i32);
-        let rows = word.trailing_zeros() as usize / ROW..word.ilog2() as usize / ROW + 1;
         let age = narrow((now - since).0);
-        let mut stale = unread | word & select(&self.lifetimes, rows.clone(), |lifetime| lifetime <= age);
+        let mut stale = unread | word & select(&self.lifetimes, |lifetime| lifetime <= age);
         loop {
             for bit in bits(stale) {
                 let (load, until) = cost(port(bit));
                 (self.loads[bit as usize], self.lifetimes[bit as usize]) =
                     (narrow(load), narrow((until - since).0));
             }
-            let lower =
-                |least: [i32; 4], four: &[i32; 4]| std::array::from_fn(|lane| least[lane].min(four[lane]));
-            let fours = self.loads[rows.start * ROW..rows.end * ROW].as_chunks().0;
-            let least = fours.iter().fold([GREAT; 4], lower).into_iter().fold(GREAT, i32::min);
+            let least = self.loads.iter().copied().fold(GREAT, i32::min);
             if least == GREAT {
                 std::hint::cold_path();
                 return best_in_word(self.ports, seed, |port| cost(port).0);
             }
-            let cheapest = select(&self.loads, rows.clone(), |load| load == least);
+            let cheapest = select(&self.loads, |load| load == least);
             let lot = lowest_in_word(cheapest, seed ^ u64::from(first));
             let winner = u32::from(holder(lot, seed).0) % 64;
             if cost(port(winner)).0 == least as u64 {
@@ -124,14 +131,18 @@ impl Word {
     }
 }
 
-/// A bit for each of the values in some `rows` that `is_wanted`.
+/// A bit for each of the values that `is_wanted`.
 #[inline(always)]
-fn select(values: &[i32; 64], rows: std::ops::Range<usize>, is_wanted: impl Fn(i32) -> bool) -> u64 {
-    rows.fold(0, |word, row| {
-        let values = &values.as_chunks::<ROW>().0[row];
-        let bits = (0..ROW).fold(0, |bits: u16, lane| bits | u16::from(is_wanted(values[lane])) << lane);
-        word | u64::from(bits) << (ROW * row)
-    })
+fn select(values: &[i32; 64], is_wanted: impl Fn(i32) -> bool) -> u64 {
+    let (mut word, rows) = (0, values.as_chunks::<ROW>().0);
+    for (row, values) in rows.iter().enumerate() {
+        let mut bits = 0_u16;
+        for (lane, &value) in values.iter().enumerate() {
+            bits |= u16::from(is_wanted(value)) << lane;
+        }
+        word |= u64::from(bits) << (ROW * row);
+    }
+    word
 }
 
 #[cfg(test)]

@@ -79,7 +79,10 @@ pub(super) fn best_of_words(
     mut best_in: impl FnMut(u32, u64) -> u128,
 ) -> Option<PortId> {
     let mut best = u128::MAX;
-    ports.for_each_word(|first, word| best = best.min(best_in(first, word)));
+    ports.for_each_word(
+        #[inline(always)]
+        |first, word| best = best.min(best_in(first, word)),
+    );
     (best < rank(u64::MAX, 0)).then(|| holder(best as u64, seed))
 }
 
