@@ -123,9 +123,17 @@ pub(crate) fn outcome(
         ..RunMetrics::new(worker_result.workers, stats.activity, worker_result.usage)
     };
     match outcome {
-        Outcome::Ended(rows) => {
+        Outcome::Ended(mut rows) => {
             let ledgers: Vec<_> = worker_result.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
-            match simulation.conclude(&ledgers).while_("adding up ledgers")? {
+            warpsim_runtime::keep_free_memory();
+            warpsim_runtime::start_rayon();
+            let mut read = Ok(());
+            let verdict = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| read = rows.read_ahead());
+                simulation.conclude(&ledgers)
+            });
+            read.while_(format_args!("writing tables in {}", claim.out.display()))?;
+            match verdict.while_("adding up ledgers")? {
                 Ok(conclusion) => result(claim, &conclusion, rows, run, launch),
                 Err(bug) => diagnostic(claim, &bug, run, launch),
             }

@@ -76,6 +76,11 @@ impl Block {
         Ok(Self { first_row, rows, body_start: offset + header.len() as u64, body_length })
     }
 
+    /// Its offset.
+    pub fn start(&self) -> u64 {
+        self.body_start - ((2 + self.first_row.len()) * WORD) as u64
+    }
+
     /// The offset just past it.
     pub fn end(&self) -> u64 {
         self.body_start + self.body_length as u64

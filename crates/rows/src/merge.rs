@@ -36,11 +36,13 @@ pub(crate) struct Runs {
     width: usize,
     /// Where in the file each run is.
     runs: VecDeque<Range<u64>>,
+    /// Rows that have been [read ahead](Self::read_ahead), and are in no run any more.
+    ahead: Vec<Cell>,
 }
 
 impl Runs {
     pub fn new(file: File, width: usize) -> Self {
-        Self { file, width, runs: VecDeque::new() }
+        Self { file, width, runs: VecDeque::new(), ahead: Vec::new() }
     }
 
     pub fn add(&mut self, run: &[u8]) -> io::Result<()> {
@@ -63,6 +65,16 @@ impl Runs {
         self.file.read_exact_at(&mut run, start).map(|()| run)
     }
 
+    /// Reads the first batch of its merge. More runs may yet be added.
+    pub fn read_ahead(&mut self, limits: Limits) -> io::Result<()> {
+        let mut cells = std::mem::take(&mut self.ahead);
+        let mut unread = Unread::new(self, self.runs.iter())?;
+        self.append_blocks(&unread.take(limits.batch_cells)?, &mut cells)?;
+        self.runs = unread.heap.into_iter().map(|Reverse((block, end))| block.start()..end).collect();
+        self.ahead = cells;
+        Ok(())
+    }
+
     /// Passes on all the rows in order, in batches. Each batch but the last is a multiple of `unit` rows.
     pub fn merge(
         mut self,
@@ -75,11 +87,11 @@ impl Runs {
             let oldest = Vec::from_iter(self.runs.drain(..limits.fan_in.min(excess + 1)));
             self.write_run(|runs| {
                 let write = |rows: &[&[Cell]]| (&runs.file).write_all(&block::encode_all(rows));
-                runs.merge_once(&oldest, limits, ROWS_IN_A_BLOCK, write)
+                runs.merge_once((&oldest, Vec::new()), limits, ROWS_IN_A_BLOCK, write)
             })?;
         }
-        let all = Vec::from(std::mem::take(&mut self.runs));
-        self.merge_once(&all, limits, unit, emit)
+        let (all, ahead) = (Vec::from(std::mem::take(&mut self.runs)), std::mem::take(&mut self.ahead));
+        self.merge_once((&all, ahead), limits, unit, emit)
     }
 
     /// Takes what `write` appends to the file for one more run.
@@ -91,18 +103,21 @@ impl Runs {
         Ok(())
     }
 
+    /// Merges some runs, and the `cells` of a first batch that has been read already.
     fn merge_once(
         &self,
-        runs: &[Range<u64>],
+        (runs, mut cells): (&[Range<u64>], Vec<Cell>),
         limits: Limits,
         unit: usize,
         mut emit: impl FnMut(&[&[Cell]]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut unread = Unread { runs: self, heap: BinaryHeap::new() };
-        runs.iter().try_for_each(|run| unread.push(run.clone()))?;
-        let mut cells = Vec::new();
-        while unread.first_row().is_some() {
-            self.append_blocks(&unread.take(limits.batch_cells)?, &mut cells)?;
+        let (mut unread, mut wanted) =
+            (Unread::new(self, runs.iter())?, limits.batch_cells.saturating_sub(cells.len()));
+        while unread.first_row().is_some() || !cells.is_empty() {
+            self.append_blocks(
+                &unread.take(std::mem::replace(&mut wanted, limits.batch_cells))?,
+                &mut cells,
+            )?;
             let rows = order::sorted(&cells, self.width);
             let ready = match unread.first_row() {
                 Some(next) => rows.partition_point(|&row| row <= next) / unit * unit,
@@ -138,7 +153,12 @@ struct Unread<'r> {
     heap: BinaryHeap<Reverse<(Block, u64)>>,
 }
 
-impl Unread<'_> {
+impl<'r> Unread<'r> {
+    fn new<'a>(runs: &'r Runs, mut some: impl Iterator<Item = &'a Range<u64>>) -> io::Result<Self> {
+        let mut unread = Self { runs, heap: BinaryHeap::new() };
+        some.try_for_each(|run| unread.push(run.clone())).map(|()| unread)
+    }
+
     fn push(&mut self, rest_of_run: Range<u64>) -> io::Result<()> {
         if !rest_of_run.is_empty() {
             let block = Block::at(&self.runs.file, rest_of_run.start, self.runs.width)?;
@@ -176,13 +196,27 @@ mod tests {
 
     /// Merges runs of up to 5,000 rows, checks the result, and returns the size of the largest batch.
     fn check_merge(count: u64, mut make_row: impl FnMut(&mut Random) -> [u64; 2]) -> usize {
+        [None, Some(1), Some(3), count.checked_sub(1)]
+            .map(|ahead| check_merge_reading_ahead((count, ahead), &mut make_row))
+            .into_iter()
+            .fold(0, usize::max)
+    }
+
+    /// The same, reading `ahead` once the run of that number has been added.
+    fn check_merge_reading_ahead(
+        (count, ahead): (u64, Option<u64>),
+        mut make_row: impl FnMut(&mut Random) -> [u64; 2],
+    ) -> usize {
         let (mut random, mut expected) = (Random::new(count, 0), Vec::new());
         let mut runs = Runs::new(tempfile::tempfile().unwrap(), 2);
-        for _ in 0..count {
+        for nth in 0..count {
             let mut rows = Vec::from_iter((0..random.below(5000)).map(|_| make_row(&mut random).map(Cell)));
             rows.sort();
             runs.add(&block::encode_all(&Vec::from_iter(rows.iter().map(|row| &row[..])))).unwrap();
             expected.extend(rows);
+            if ahead == Some(nth) {
+                runs.read_ahead(SMALL).unwrap();
+            }
         }
         expected.sort();
         let (mut merged, mut batches) = (Vec::new(), Vec::new());

@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use serde_bytes::{ByteBuf, Bytes};
 use warpsim_model::kernel::{DeferredRows, Rows};
 use warpsim_model::{Cell, Table};
@@ -86,6 +87,11 @@ impl Sorter {
     /// The size of the pieces that have been added.
     pub fn packed_bytes(&self) -> u64 {
         self.packed_bytes
+    }
+
+    /// Begins to read the rows back, while the last are still being worked out. No pieces may be copied after that.
+    pub fn read_ahead(&mut self) -> io::Result<()> {
+        self.runs.par_iter_mut().try_for_each(|runs| runs.read_ahead(Limits::DEFAULT))
     }
 
     /// The tables, in the order in which they were given.

@@ -21,8 +21,8 @@ mod worker;
 
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use failures::memory::{
-    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, available_memory, on_out_of_memory, release_free_memory,
-    use_a_heap_for_each_thread, use_one_heap,
+    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, available_memory, keep_free_memory, on_out_of_memory,
+    release_free_memory, use_a_heap_for_each_thread, use_one_heap,
 };
 pub use failures::process_failure::{ProcessFailure, explain_limit};
 pub use failures::process_limit::{

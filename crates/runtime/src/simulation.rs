@@ -272,8 +272,12 @@ impl<M: Model> Simulation for M {
 }
 
 fn merge_encoded<S: Statistics>(ledgers: &[&[u8]]) -> io::Result<Ledger<S>> {
+    const LEAST_SHARED_BYTES: usize = 1 << 20;
     crate::start_rayon();
-    let parts = ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
+    // Threads queue for a host's one heap, so small ledgers are decoded sooner by one.
+    let share = LEAST_SHARED_BYTES / ledgers.first().map_or(1, |ledger| ledger.len().max(1));
+    let parts = ledgers.par_iter().with_min_len(share.max(1));
+    let parts = parts.map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
     parts.try_reduce(Ledger::default, |mut whole, part| {
         whole.merge(part);
         Ok(whole)

@@ -136,6 +136,21 @@ fn limit_heaps(#[cfg_attr(not(target_env = "gnu"), expect(unused))] most: i32) {
     }
 }
 
+/// Has this process's heap grow by large steps, unless addresses are scarce, and not shrink until it is
+/// [released](release_free_memory). Threads that share it would otherwise wait for each other at every step.
+pub fn keep_free_memory() {
+    let is_limited = |resource| rustix::process::getrlimit(resource).current.is_some();
+    if [rustix::process::Resource::As, rustix::process::Resource::Data].into_iter().any(is_limited) {
+        return;
+    }
+    // SAFETY: it changes only settings, under the allocator's own lock.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 256 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+    }
+}
+
 /// Gives the memory that this process has freed back to the system.
 pub fn release_free_memory() {
     // SAFETY: these touch only settings and memory that is free, under the allocator's own locks.
@@ -143,6 +158,7 @@ pub fn release_free_memory() {
     unsafe {
         // Unless these are fixed, they rise to fit the largest block so far.
         libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 128 << 10);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
         libc::malloc_trim(0);
     }

@@ -33,6 +33,8 @@ const MOST_UNUSED: usize = 2 << 20;
 const UNUSED_ONE_IN: usize = 4;
 /// A huge page is all in memory at once, so an arena grows by those only once it has so many granules.
 const FEW_GRANULES: usize = 16;
+/// Where pages are huge from the start, so are those of a list of up to so many granules. All workers queue for one lock to get a small page.
+const SMALL_LIST: usize = 3;
 /// What `dlmalloc` puts before an allocation. A zone leaves room for that, so that the next stretch can be allocated.
 const HEADER: usize = 2 * size_of::<usize>();
 
@@ -176,7 +178,10 @@ impl Source {
     fn take_granules(&self, size: usize) -> Option<(*mut u8, usize)> {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
         // A large list stays on small pages, since it may never be filled.
-        let wants_huge_page = (taken >= FEW_GRANULES || self.granules.pages == Pages::Huge) && count == 1;
+        let wants_huge_page = match self.granules.pages {
+            Pages::Huge => count <= SMALL_LIST,
+            _ => taken >= FEW_GRANULES && count == 1,
+        };
         let is_allowed = count <= self.limit.get() - taken;
         let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
         self.taken.set(taken + count);

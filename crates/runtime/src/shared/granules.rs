@@ -86,9 +86,11 @@ impl Granules {
         self.owners[first..first + count].iter().for_each(|owner| owner.store(arena as u32, Relaxed));
         let start = self.base.wrapping_add(first * GRANULE);
         if wants_huge_page && self.pages != Pages::Small {
-            // SAFETY: the granule is this arena's and holds nothing yet.
-            unsafe { start.write(0) };
-            self.make_huge(start);
+            for granule in (0..count).map(|nth| start.wrapping_add(nth * GRANULE)) {
+                // SAFETY: the granule is this arena's and holds nothing yet.
+                unsafe { granule.write(0) };
+                self.make_huge(granule);
+            }
         }
         Some(start)
     }
