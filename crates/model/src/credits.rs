@@ -110,15 +110,27 @@ pub struct Credits {
 )]
 #[serde(from = "bool", into = "bool")]
 #[repr(C, packed(4))]
-struct Mark(u64);
+pub(crate) struct Mark(u64);
 
 impl Mark {
-    const NONE: Self = Self(0);
-    const AWAITED: Self = Self(u64::MAX);
+    pub const NONE: Self = Self(0);
+    pub const AWAITED: Self = Self(u64::MAX);
     const UNIT: u32 = 64;
 
+    /// The highest that has this number.
     #[inline(always)]
-    fn number(self) -> u64 {
+    pub fn highest(number: u64) -> Self {
+        Self(number << u16::BITS | u64::from(u16::MAX))
+    }
+
+    /// Its units, unless it is no higher than a `stale` one. [`Self::AWAITED`] has the most.
+    #[inline(always)]
+    fn units_after(self, stale: Self) -> u32 {
+        select_unpredictable(self.0 > stale.0, self.units().into(), 0)
+    }
+
+    #[inline(always)]
+    pub fn number(self) -> u64 {
         self.0 >> u16::BITS
     }
 
@@ -192,7 +204,7 @@ impl Credits {
     /// that has wrapped round. Both differ between engines, so they may only choose between two ways to one result.
     #[inline(always)]
     pub fn bounds<M: Model>(&self, channel: u8, wires: &Wires<M>) -> [u64; 2] {
-        let early = u64::from(self.mark.bound(&wires.effects.quantum.early));
+        let early = u64::from(self.mark.units_after(wires.effects.quantum.early.stale) * Mark::UNIT);
         [self.owed[usize::from(channel)], self.total].map(|owed| u64::from(owed) + early)
     }
 
@@ -310,12 +322,12 @@ pub fn deliver<M: Model>(lp: &mut M::Lp, event: &M::Event, cx: &mut Context<M>) 
 /// Counts the `nth` credit of a quantum before it is due. Returns false if it must happen in its turn.
 #[inline(always)]
 pub fn count_early(credits: &mut Credits, credit: Credit, nth: usize, counter: &mut Counter) -> bool {
-    let previous = counter.place_of(credits.mark.number());
-    let units = select_unpredictable(previous == 0, 0, credits.mark.units());
-    let units = u32::from(units) + credit.amount() / Mark::UNIT + 1;
-    let is_counted = units <= u16::MAX.into() && credits.count(credit);
+    let previous = credits.mark;
+    let units = previous.units_after(counter.stale) + credit.amount() / Mark::UNIT + 1;
+    let is_counted = units <= u16::MAX.into() && credits.subtract(credit.channel(), credit.amount()).is_ok();
     if is_counted {
-        credits.mark = Mark(counter.note(nth, previous) << u16::BITS | u64::from(units));
+        counter.previous[nth] = previous;
+        credits.mark = Mark(counter.stale.0 + 1 + ((nth as u64) << u16::BITS) + u64::from(units));
     }
     is_counted
 }

@@ -22,18 +22,23 @@ pub const PORTS: u16 = 1 << Credit::PORT_BITS;
 pub struct Wires<'a, M: Model> {
     pub(crate) now: LazyKey<'a>,
     pub(crate) effects: &'a mut Effects<M>,
+    pub(crate) is_in_a_hurry: bool,
 }
 
 /// The wires of a hop at this key.
 #[inline(always)]
 pub fn wires<M: Model>(key: Key, effects: &mut Effects<M>) -> Wires<'_, M> {
-    Wires { now: LazyKey::of(key), effects }
+    Wires { now: LazyKey::of(key), effects, is_in_a_hurry: false }
 }
 
 /// The same for a packet that has this `base`.
 #[inline(always)]
-pub fn wires_of<'a, M: Model>(packet: &'a Arrival, base: Time, effects: &'a mut Effects<M>) -> Wires<'a, M> {
-    Wires { now: LazyKey::of_packet(packet, base), effects }
+pub fn wires_of<'a, M: Model>(
+    (packet, base): (&'a Arrival, Time),
+    effects: &'a mut Effects<M>,
+    is_in_a_hurry: bool,
+) -> Wires<'a, M> {
+    Wires { now: LazyKey::of_packet(packet, base), effects, is_in_a_hurry }
 }
 
 impl<M: Model> Wires<'_, M> {
@@ -58,7 +63,7 @@ impl<M: Model> Wires<'_, M> {
     /// A copy for a function that is out of line. The original can then stay in registers.
     #[inline(always)]
     pub fn reborrow(&mut self) -> Wires<'_, M> {
-        Wires { now: self.now, effects: self.effects }
+        Wires { now: self.now, effects: self.effects, is_in_a_hurry: false }
     }
 
     /// Has a packet come to a `port` of the LP that the link leads to. The port must be below [`PORTS`], and the delay
@@ -96,6 +101,13 @@ impl<M: Model> Wires<'_, M> {
             |time| Refund::new(time, link.lp(), credit, number),
             |_| {},
         );
+    }
+
+    /// For speed only: whether this is a [charted](Hops::each_charted) hop's first try, in which it should call nothing. If it
+    /// declines, it has another.
+    #[inline(always)]
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.is_in_a_hurry
     }
 
     #[inline(always)]

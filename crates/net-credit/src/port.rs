@@ -11,6 +11,7 @@ use warpsim_model::{Credit, Credits, Impossible, Link, Moment, PORTS, Portable, 
 use warpsim_net_base::ids::{Channel, PortId};
 use warpsim_net_base::link::{self, LinkKind, Rate, Tier};
 use warpsim_net_design::Network;
+use warpsim_net_design::router::timings::Timing;
 use warpsim_net_design::wire::credit_signal::Signal;
 use warpsim_net_design::wire::event::Event;
 use warpsim_net_device::extends_link_end;
@@ -77,13 +78,6 @@ pub struct Slot {
     wait: u64,
     pub gone_after: u64,
     pub end: Time,
-}
-
-impl Slot {
-    #[inline(always)]
-    pub fn wait(self) -> Time {
-        Time(self.wait)
-    }
 }
 
 /// What a port keeps that few packets touch.
@@ -279,12 +273,14 @@ impl Port {
         }
     }
 
-    /// Keeps [`Self::peak_queue`] up to date, where a link of this `rate` is booked so far `ahead` of a packet of so many
-    /// `bytes` that has an [uneventful](Self::is_uneventful) slot, if the port [counts those](Self::counts_uneventful_queues).
+    /// Keeps [`Self::peak_queue`] up to date, for a packet of so many `bytes` that has an [uneventful](Self::is_uneventful)
+    /// slot, if the port [counts those](Self::counts_uneventful_queues). Few set a record, and the others are gone too soon to.
     #[inline(always)]
-    pub fn note_uneventful_queue(&mut self, ahead: Time, bytes: u32, rate: Rate) {
-        let queue = booked_queue(ahead, bytes, rate) as u32;
-        self.peak_queue = select_unpredictable(queue > self.peak_queue, queue, self.peak_queue);
+    pub fn note_uneventful_queue(&mut self, slot: Slot, bytes: u32, link: Timing) {
+        if slot.wait > link.at_most_time_for(self.peak_queue).0.saturating_sub(slot.gone_after - slot.wait) {
+            std::hint::cold_path();
+            self.peak_queue = self.peak_queue.max(booked_queue(Time(slot.wait), bytes, link.rate()) as u32);
+        }
     }
 
     /// The same for any queue. The `bytes` are zero if the packet is counted as [waiting](LinkEnd::waiting) already.

@@ -35,17 +35,18 @@ impl Divisor {
 #[derive(Clone, Copy)]
 pub struct SmallDivisor {
     value: u32,
-    /// It is rounded up. That adds less than 2⁻¹⁶ to a quotient, which is too little to reach the next whole number.
-    reciprocal: u64,
+    /// It is rounded up, which adds too little to a quotient to reach the next whole number. Vectors can multiply by so few bits at once.
+    reciprocal: u32,
+    /// How many of those are after the point.
+    fraction: u32,
 }
 
 impl SmallDivisor {
-    const FRACTION: u32 = 40;
-
     /// It panics unless `value` is from 1 to 2¹⁶.
     pub fn new(value: u32) -> Self {
         assert!(value <= 1 << 16, "{value} is too large a divisor");
-        Self { value, reciprocal: (1_u64 << Self::FRACTION).div_ceil(value.into()) }
+        let fraction = 24 + value.next_power_of_two().ilog2();
+        Self { value, reciprocal: (1_u64 << fraction).div_ceil(value.into()) as u32, fraction }
     }
 
     /// The number that it divides by.
@@ -57,7 +58,7 @@ impl SmallDivisor {
     /// The quotient and the remainder.
     #[inline(always)]
     pub fn split(self, number: u32) -> (u32, u32) {
-        let quotient = ((u64::from(number) * self.reciprocal) >> Self::FRACTION) as u32;
+        let quotient = ((u64::from(number) * u64::from(self.reciprocal)) >> self.fraction) as u32;
         (quotient, number - quotient * self.value)
     }
 }

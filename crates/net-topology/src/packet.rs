@@ -199,8 +199,22 @@ impl Header {
     /// The word that has just those.
     #[inline(always)]
     pub fn last_word(hops: u16, class: u8, channel: Channel) -> u32 {
+        Self::word_of([hops.into(), class.into(), channel.0.into()])
+    }
+
+    /// The same from whole words, each of which fits its part.
+    #[inline(always)]
+    pub fn word_of([hops, class, channel]: [u32; 3]) -> u32 {
         const _: () = assert!(offset_of!(Header, hops) == 28 && offset_of!(Header, channel) == 31);
-        u32::from_le(u32::from(hops.to_le()) | u32::from(class) << 16 | u32::from(channel.0) << 24)
+        let hops = if cfg!(target_endian = "little") { hops } else { (hops as u16).to_le().into() };
+        u32::from_le(hops | class << 16 | channel << 24)
+    }
+
+    /// Its own hops, class and channel as whole words.
+    #[inline(always)]
+    pub fn last_parts(&self) -> [u32; 3] {
+        let (hops, class, channel) = Self::parts_of(self.words()[7]);
+        [hops.into(), class.into(), channel.0.into()]
     }
 
     /// The inverse of that.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::hint::select_unpredictable;
 
 use super::{LazyKey, Narrow, Refund};
+use crate::credits::Mark;
 use crate::{Key, Time};
 
 /// A port has room for so many marks, which last a block for months. They begin again after a checkpoint is loaded.
@@ -17,12 +18,14 @@ pub struct EarlyCredits {
     pub refunds: Vec<Refund>,
     /// Their base.
     pub base: Time,
-    /// For each credit, the *place* of the one before it at its port: one more than its index, or else zero.
-    previous: Vec<u32>,
-    /// By place. Both lists may be longer than they need be.
+    /// For each credit, what its port had for a mark before it.
+    previous: Vec<Mark>,
+    /// By *place*, which is one more than a credit's index. Both lists may be longer than they need be.
     readings: Vec<Cell<Reading>>,
     /// The mark before the first credit's. Whoever counts credits for other LPs must set it to at least their last.
     pub zero: u64,
+    /// The ports that any of them has been counted for have marks above this.
+    pub(crate) stale: Mark,
     /// How many quanta have ended.
     quanta: u64,
     /// Those that were taken back, to happen in their turn like any other event.
@@ -54,10 +57,11 @@ impl EarlyCredits {
     pub fn counter(&mut self) -> (&[Refund], Counter<'_>) {
         assert!(self.zero + (self.refunds.len() as u64) < MARKS, "a block has had 2⁴⁸ credits in one epoch");
         if self.previous.len() < self.refunds.len() {
-            self.previous.resize(self.refunds.len(), 0);
+            self.previous.resize(self.refunds.len(), Mark::NONE);
             self.readings.resize_with(self.refunds.len() + 1, Cell::default);
         }
-        (&self.refunds, Counter { previous: &mut self.previous, zero: self.zero })
+        self.stale = Mark::highest(self.zero);
+        (&self.refunds, Counter { previous: &mut self.previous, stale: self.stale })
     }
 
     /// Whether a mark is that of one of these credits.
@@ -72,7 +76,7 @@ impl EarlyCredits {
         let mut place = (mark - self.zero) as usize;
         std::iter::from_fn(move || {
             let refund = self.refunds.get(place.wrapping_sub(1))?;
-            place = self.previous[place - 1] as usize;
+            place = self.previous[place - 1].number().saturating_sub(self.zero) as usize;
             Some(refund)
         })
     }
@@ -112,33 +116,20 @@ impl EarlyCredits {
     pub fn clear(&mut self) {
         self.zero += self.refunds.len() as u64;
         self.refunds.clear();
-        self.quanta += 1;
+        (self.stale, self.quanta) = (Mark::AWAITED, self.quanta + 1);
     }
 }
 
 /// Gives out the marks of a quantum's credits.
 pub struct Counter<'a> {
-    previous: &'a mut [u32],
-    zero: u64,
+    pub(crate) previous: &'a mut [Mark],
+    pub(crate) stale: Mark,
 }
 
 impl Counter<'_> {
     /// The same counter, which the compiler knows to have room for this many credits.
     #[inline(always)]
     pub fn for_so_many(&mut self, credits: usize) -> Counter<'_> {
-        Counter { previous: &mut self.previous[..credits], zero: self.zero }
-    }
-
-    /// The place of the credit that has this mark, or zero if that is of an earlier quantum.
-    #[inline(always)]
-    pub(crate) fn place_of(&self, mark: u64) -> u32 {
-        select_unpredictable(mark > self.zero, mark.wrapping_sub(self.zero) as u32, 0)
-    }
-
-    /// Notes that the `nth` credit has been counted for the port of that at the `previous` place, and returns its mark.
-    #[inline(always)]
-    pub(crate) fn note(&mut self, nth: usize, previous: u32) -> u64 {
-        self.previous[nth] = previous;
-        self.zero + nth as u64 + 1
+        Counter { previous: &mut self.previous[..credits], stale: self.stale }
     }
 }

@@ -56,7 +56,13 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
                 return router.try_forward((input, words), (Way(way), false), network, wires);
             }
             std::hint::cold_path();
-            router.choose_and_forward((input, words), &mut loads.borrow_mut(), network, &mut wires.reborrow())
+            !wires.is_in_a_hurry()
+                && router.choose_and_forward(
+                    (input, words),
+                    &mut loads.borrow_mut(),
+                    network,
+                    &mut wires.reborrow(),
+                )
         },
     );
 }
@@ -146,12 +152,14 @@ impl Router {
             && let slot = port.next_slot(link.time_for(hop.bytes), wires.now())
             && port.is_uneventful(slot, network)
         {
-            ports[hop.output.index()].note_uneventful_queue(slot.wait(), hop.bytes, link.rate());
+            forget();
+            ports[hop.output.index()].note_uneventful_queue(slot, hop.bytes, link);
             send_on(ports, arrival, (way, slot), network, wires);
             return true;
         }
         std::hint::cold_path();
-        self.forward_or_queue((input, way, is_settled), words, network, &mut wires.reborrow())
+        !wires.is_in_a_hurry()
+            && self.forward_or_queue((input, way, is_settled), words, network, &mut wires.reborrow())
     }
 
     /// The same for a packet that may lack its credit, finds others waiting, or passes an edge of the measuring window.
@@ -277,6 +285,12 @@ fn send_on(
         Credit::truncated(input.peer_port.0, credit.channel(), hop.bytes),
         credit.port(),
     );
+}
+
+/// Has the compiler read again what it has read so far. It would rather keep that, and has no registers for it.
+#[inline(always)]
+fn forget() {
+    std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
 }
 
 /// Unless each way out says that it is rare, the compiler takes the end of the hop for rare, and gives it no registers.

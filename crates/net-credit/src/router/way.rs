@@ -26,11 +26,18 @@ impl Way {
     /// For an express router, whose ports and packets fit in a credit. Headers take so many bytes.
     #[inline(always)]
     pub fn new(Exit { output, class, channel }: Exit, header: &Header, header_bytes: u32) -> Self {
-        let bytes = Transport::bytes_with(header_bytes, header.payload());
-        let credit: u32 = zerocopy::transmute!(Credit::truncated(output.0, header.channel.0, bytes));
-        let last_word = Header::last_word(header.hops.saturating_add(1), class, channel);
-        let fits = usize::from(channel.0 | header.channel.0) < Credits::CHANNELS;
-        Self(select(fits, u64::from(last_word) << u32::BITS | u64::from(credit), Self::UNDECIDED.0))
+        Self::of_words([output.0.into(), class.into(), channel.0.into()], header, header_bytes)
+    }
+
+    /// Vectors of one width take far fewer instructions.
+    #[inline(always)]
+    fn of_words([output, class, channel]: [u32; 3], header: &Header, header_bytes: u32) -> Self {
+        let (bytes, [hops, _, came_by]) =
+            (Transport::bytes_with(header_bytes, header.payload()), header.last_parts());
+        let credit: u32 = zerocopy::transmute!(Credit::truncated(output as u16, came_by as u8, bytes));
+        let last_word = Header::word_of([(hops + 1).min(u16::MAX.into()), class, channel]);
+        let fits = (channel | came_by) < Credits::CHANNELS as u32;
+        Self(u64::from(select(fits, last_word, 0)) << u32::BITS | u64::from(select(fits, credit, 0)))
     }
 
     #[inline(always)]
@@ -82,13 +89,8 @@ impl<'a> Chart<'a> {
     pub fn direct_way(&self, at: RouterId, header: &Header) -> Way {
         let (goal, place) = self.endpoints_per_router.split(header.destination.0);
         let (onward, is_global) = self.compass.towards(at, RouterId(goal));
-        let (class, is_home) = (header.class | u8::from(is_global), goal == at.0);
-        let output =
-            PortId(select(is_home, u32::from(self.compass.ports).wrapping_add(place), onward) as u16);
-        Way::new(
-            Exit { output, class, channel: Channel(select(is_home, 0, class)) },
-            header,
-            self.header_bytes,
-        )
+        let (class, is_home) = (header.last_parts()[1] | u32::from(is_global), goal == at.0);
+        let output = select(is_home, u32::from(self.compass.ports).wrapping_add(place), onward);
+        Way::of_words([output, class, select(is_home, 0, class)], header, self.header_bytes)
     }
 }

@@ -80,6 +80,12 @@ impl Timing<'_> {
         time_for(self.0.byte_time[self.1], bytes)
     }
 
+    /// No more than the time for any number of `bytes`. It is next to that, unless that is milliseconds.
+    #[inline(always)]
+    pub fn at_most_time_for(self, bytes: u32) -> Time {
+        Time(self.0.byte_time[self.1].wrapping_mul(bytes.into()) >> FRACTION)
+    }
+
     #[inline(always)]
     pub fn latency(self) -> Time {
         self.0.latency[self.1]

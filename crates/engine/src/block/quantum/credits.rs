@@ -21,15 +21,23 @@ pub(super) fn count_early<M: Model>(
     model: &M,
     (lps, first_lp): (&mut [Lp<M>], u32),
     early: &mut EarlyCredits,
-    is_cold: bool,
+    (is_cold, are_switches): (bool, bool),
     events: &mut Vec<Envelope<M::Event>>,
 ) -> Totals {
     let (base, (refunds, mut counter)) = (early.base, early.counter());
     if is_cold {
-        fetch_first_ports(model, (lps, first_lp), refunds);
+        refunds.iter().take(2 * AHEAD).for_each(|refund| fetch_head(refund.address().to(), lps, first_lp));
     }
-    let count_on = if is_cold { count_on::<M, true> } else { count_on::<M, false> };
     let mut totals = Totals::of_narrow(refunds, base);
+    // An endpoint's port is likely to be in its head.
+    let count_on = match (is_cold, are_switches) {
+        (false, _) => count_on::<M, false, false>,
+        (true, false) => count_on::<M, true, false>,
+        (true, true) => {
+            fetch_first_ports(model, (lps, first_lp), refunds);
+            count_on::<M, true, true>
+        }
+    };
     let mut next = 0;
     loop {
         // If the model panics here, it will again in the credit's turn, as it would in any engine.
@@ -44,33 +52,47 @@ pub(super) fn count_early<M: Model>(
 
 /// Counts the `refunds` from the `next` on, and stops at the first that can't be.
 #[inline(never)]
-fn count_on<M: Model, const IS_COLD: bool>(
+fn count_on<M: Model, const FETCHES_LPS: bool, const FETCHES_PORTS: bool>(
     model: &M,
     (lps, first_lp): (&mut [Lp<M>], u32),
     refunds: &[Refund],
     counter: &mut Counter,
     next: &mut usize,
 ) {
-    let counter = &mut counter.for_so_many(refunds.len());
-    while let Some(refund) = refunds.get(*next) {
-        if IS_COLD && let Some(near) = refunds.get(*next + AHEAD) {
-            refunds.get(*next + 2 * AHEAD).inspect(|far| fetch_head(far.address().to(), lps, first_lp));
+    let (counter, mut place) = (&mut counter.for_so_many(refunds.len()), Place { at: *next, kept: next });
+    while let Some(refund) = refunds.get(place.at) {
+        if FETCHES_LPS && let Some(far) = refunds.get(place.at + 2 * AHEAD) {
+            fetch_head(far.address().to(), lps, first_lp);
+        }
+        if FETCHES_PORTS && let Some(near) = refunds.get(place.at + AHEAD) {
             fetch_port(model, (lps, first_lp), near);
         }
         let (address, credit) = (refund.address(), refund.credit());
         let Some(lp) = lps.get_mut(address.to().0.wrapping_sub(first_lp) as usize) else { return };
         let Some(port) = model.credits(&mut lp.process.state, address.port()) else { return };
-        if !kernel::count_early(port, credit, *next, counter) {
+        if !kernel::count_early(port, credit, place.at, counter) {
             return;
         }
-        *next += 1;
+        place.at += 1;
+    }
+}
+
+/// A loop's place, which stays in a register, and is kept however the loop ends.
+struct Place<'a> {
+    at: usize,
+    kept: &'a mut usize,
+}
+
+impl Drop for Place<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.kept = self.at;
     }
 }
 
 /// Fetches for the credits that no earlier one fetches for.
 #[inline(never)]
 fn fetch_first_ports<M: Model>(model: &M, (lps, first_lp): (&mut [Lp<M>], u32), refunds: &[Refund]) {
-    refunds.iter().take(2 * AHEAD).for_each(|refund| fetch_head(refund.address().to(), lps, first_lp));
     attempt(|| {
         refunds.iter().take(AHEAD).for_each(|refund| fetch_port(model, (lps, first_lp), refund));
         Some(())

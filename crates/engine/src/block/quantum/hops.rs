@@ -1,5 +1,7 @@
 //! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
 
+use std::ops::Range;
+
 use warpsim_model::kernel::{self, Arrival, Narrow, only_with_avx512, with_avx2};
 use warpsim_model::{Event, Header, Hops, Impossible, LpId, Model, Wires};
 
@@ -46,7 +48,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         hop: impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
     ) {
         let (end, Self { run, verdict, .. }) = (self.begin(), self);
-        let chart = chart.filter(|_| run.arrivals.len() >= LEAST_CHARTED);
+        let chart = chart.filter(|_| run.arrivals.len() >= LEAST_CHARTED && run.order.stage.is_some());
         if run.routed == 0 {
             run.begin_routing();
             chart.as_ref().inspect(|(way, _)| chart_all(run.arrivals, *way, &mut run.ways.charted));
@@ -54,12 +56,15 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         *verdict = Some(loop {
             if run.routed <= run.in_hand + AHEAD && run.routed < run.tickets.len() {
                 match &chart {
-                    Some((_, fetch)) => run.route_batch::<true>(fetch, &route),
-                    None => run.route_batch::<false>(&|_, _, _| {}, &route),
+                    Some((_, fetch)) => run.fetch_batch(fetch, &route),
+                    None => run.route_batch(&route),
                 }
             }
             let ready = if run.routed < run.tickets.len() { end.min(run.routed - AHEAD) } else { end };
-            let verdict = run.hop_until(ready, &hop);
+            let verdict = match chart.is_some() {
+                true => run.hop_until::<true>(ready, &hop),
+                false => run.hop_until::<false>(ready, &hop),
+            };
             if verdict.is_err() || ready == end || run.call.effects.quantum.needs_attention {
                 break verdict;
             }
@@ -129,46 +134,80 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
-    /// Routes the next packets, or only fetches for those that are charted. In a loop this short the processor works on
-    /// several at once, and their ports have come by the time that they hop.
-    #[inline(never)]
-    fn route_batch<const IS_CHARTED: bool>(
-        &mut self,
-        fetch: &impl Fn(&M::Lp, u16, u64),
-        route: &impl Fn(&M::Lp, u16, &Header) -> u64,
-    ) {
+    /// Takes the next few tickets, whose packets are then routed.
+    #[inline(always)]
+    fn next_batch(&mut self) -> Range<usize> {
         let batch = self.routed..self.tickets.len().min(self.routed + BATCH);
         self.routed = batch.end;
         if self.is_cold {
             self.fetch_switches(batch.end..batch.end + BATCH);
         }
-        let (arrivals, lps, first_lp, order) = (self.arrivals, &*self.lps, self.block.start, self.order);
-        let charted = &self.ways.charted[..if IS_CHARTED { arrivals.len() } else { 0 }];
+        batch
+    }
+
+    /// Routes the next packets. In a loop this short the processor works on several at once, and their ports have come by
+    /// the time that they hop.
+    #[inline(never)]
+    fn route_batch(&mut self, route: &impl Fn(&M::Lp, u16, &Header) -> u64) {
+        let (batch, order) = (self.next_batch(), self.order);
+        self.note_ways(
+            batch,
+            #[inline(always)]
+            |arrival| order.may_hop(arrival.address().to()),
+            #[inline(always)]
+            |switch, arrival, _| route(switch, arrival.address().port(), &arrival.header),
+        );
+    }
+
+    /// The same in a stage of switches whose packets have been charted. Most need only have their ports fetched.
+    #[inline(never)]
+    fn fetch_batch(
+        &mut self,
+        fetch: &impl Fn(&M::Lp, u16, u64),
+        route: &impl Fn(&M::Lp, u16, &Header) -> u64,
+    ) {
+        #[cold]
+        #[inline(never)]
+        fn route_alone<L>(route: &impl Fn(&L, u16, &Header) -> u64, switch: &L, arrival: &Arrival) -> u64 {
+            route(switch, arrival.address().port(), &arrival.header)
+        }
+
+        let (batch, all) = (self.next_batch(), std::mem::take(&mut self.ways.charted));
+        let charted = &all[..self.arrivals.len()];
+        self.note_ways(
+            batch,
+            |_| true,
+            #[inline(always)]
+            |switch, arrival, place| match charted[place] {
+                0 => route_alone(route, switch, arrival),
+                way => (fetch(switch, arrival.address().port(), way), way).1,
+            },
+        );
+        self.ways.charted = all;
+    }
+
+    /// Notes the way of each packet in a `batch` that `may_hop`, which follows from its switch and its place.
+    #[inline(always)]
+    fn note_ways(
+        &mut self,
+        batch: Range<usize>,
+        may_hop: impl Fn(&Arrival) -> bool,
+        way_of: impl Fn(&M::Lp, &Arrival, usize) -> u64,
+    ) {
+        let (arrivals, lps, first_lp) = (self.arrivals, &*self.lps, self.block.start);
         let batch = self.tickets[batch.clone()].iter().zip(&mut self.ways.routed[batch]);
         hook(
             "the `route` of a hop",
             #[inline(always)]
             || {
                 for (&Ticket { place, .. }, routed) in batch {
-                    let Some(arrival) =
-                        arrivals.get(place as usize).filter(|it| order.may_hop(it.address().to()))
-                    else {
+                    let Some(arrival) = arrivals.get(place as usize).filter(|it| may_hop(it)) else {
                         routed.place = u32::MAX;
                         continue;
                     };
-                    let (port, lp) =
-                        (arrival.address().port(), arrival.address().to().0.wrapping_sub(first_lp));
-                    let switch = &lps[lp as usize].process.state;
-                    let mut way = if IS_CHARTED { charted[place as usize] } else { 0 };
-                    if way != 0 {
-                        fetch(switch, port, way);
-                    } else {
-                        if IS_CHARTED {
-                            std::hint::cold_path();
-                        }
-                        way = route(switch, port, &arrival.header);
-                    }
-                    *routed = Routed { way, place, lp };
+                    let lp = arrival.address().to().0.wrapping_sub(first_lp);
+                    (routed.place, routed.lp) = (place, lp);
+                    routed.way = way_of(&lps[lp as usize].process.state, arrival, place as usize);
                 }
             },
         );
@@ -176,7 +215,7 @@ impl<M: Model> Run<'_, M> {
 
     /// Runs the tickets from the one in hand to the one before `end`, or to one that needs attention. The last stays in hand.
     #[inline(never)]
-    fn hop_until(
+    fn hop_until<const HURRIES: bool>(
         &mut self,
         end: usize,
         hop: &impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
@@ -185,26 +224,8 @@ impl<M: Model> Run<'_, M> {
             #[inline(always)]
             move || {
                 while self.in_hand < end {
-                    let (arrivals, base, lps, effects) =
-                        (self.arrivals, self.order.base, &mut *self.lps, &mut *self.call.effects);
-                    let mut rest = self.ways.routed[self.in_hand..end].iter();
-                    let has_hopped = loop {
-                        let Some(&Routed { way, place, lp }) = rest.next() else { break true };
-                        let (Some(arrival), Some(lp)) =
-                            (arrivals.get(place as usize), lps.get_mut(lp as usize))
-                        else {
-                            std::hint::cold_path();
-                            break false;
-                        };
-                        let wires = &mut kernel::wires_of(arrival, base, effects);
-                        let has_hopped =
-                            hop(&mut lp.process.state, arrival.address().port(), &arrival.header, way, wires);
-                        if !has_hopped || effects.quantum.needs_attention {
-                            std::hint::cold_path();
-                            break has_hopped;
-                        }
-                    };
-                    self.in_hand = end - rest.len() - 1;
+                    // A hop in a hurry calls nothing, so all that it needs stays in registers.
+                    let has_hopped = self.hop_some::<HURRIES>(end, hop) || HURRIES && self.hop_in_hand(hop);
                     if !has_hopped {
                         self.handle_in_hand()?;
                     }
@@ -217,5 +238,40 @@ impl<M: Model> Run<'_, M> {
                 Ok(())
             },
         )
+    }
+
+    /// The same, but it also stops at one that does not hop. Returns whether the last has.
+    #[inline(always)]
+    fn hop_some<const HURRIES: bool>(
+        &mut self,
+        end: usize,
+        hop: &impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool,
+    ) -> bool {
+        let (arrivals, base, lps, effects) =
+            (self.arrivals, self.order.base, &mut *self.lps, &mut *self.call.effects);
+        let mut rest = &self.ways.routed[self.in_hand..end];
+        let has_hopped = loop {
+            let [Routed { way, place, lp }, ref later @ ..] = *rest else { break true };
+            rest = later;
+            let (Some(arrival), Some(lp)) = (arrivals.get(place as usize), lps.get_mut(lp as usize)) else {
+                std::hint::cold_path();
+                break false;
+            };
+            let wires = &mut kernel::wires_of((arrival, base), effects, HURRIES);
+            let has_hopped =
+                hop(&mut lp.process.state, arrival.address().port(), &arrival.header, way, wires);
+            if !has_hopped || effects.quantum.needs_attention {
+                std::hint::cold_path();
+                break has_hopped;
+            }
+        };
+        self.in_hand = end - rest.len() - 1;
+        has_hopped
+    }
+
+    /// Offers the one in hand again, in no hurry.
+    #[inline(never)]
+    fn hop_in_hand(&mut self, hop: &impl Fn(&mut M::Lp, u16, &Header, u64, &mut Wires<M>) -> bool) -> bool {
+        self.hop_some::<false>(self.in_hand + 1, hop)
     }
 }

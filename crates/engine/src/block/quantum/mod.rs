@@ -24,7 +24,7 @@ mod run;
 
 use order::Order;
 use run::{Run, Running};
-use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub};
+use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub, prefetch_head};
 use warpsim_model::{LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
@@ -57,6 +57,8 @@ impl<M: Model> Turn<'_, M> {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
             warmth.is_warm = events >= BUSY * count && is_small && !advances;
             if warmth.is_warm && count > 0 {
+                // Their heads say where the rest is.
+                places.members(stage).for_each(|lp| prefetch_head(&lps[lp]));
                 let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
             }
@@ -131,7 +133,8 @@ impl<M: Model> Turn<'_, M> {
             (early.base, early.zero) = (block.calendar.base(), block.last_mark);
             block.last_mark += early.refunds.len() as u64;
             let lps = (&mut block.lps[..], block.ids.start);
-            let counted = credits::count_early(self.model, lps, early, is_cold, &mut due.events);
+            let fetches = (is_cold, stage.is_none_or(|stage| stage == SWITCHES));
+            let counted = credits::count_early(self.model, lps, early, fetches, &mut due.events);
             ledger.totals.merge(counted);
             self.note_safe(counted.real as usize);
         }
