@@ -6,8 +6,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Bytes;
 
-use crate::arguments::Fidelity;
-use crate::point::Point;
+use crate::point::{Demand, Point};
 
 /// What a process needs, whatever its model.
 const PROCESS: Bytes = Bytes(32 << 20);
@@ -36,8 +35,12 @@ pub(super) struct Scheduler {
 impl Scheduler {
     /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
     pub fn fit(&self, point: &Point, waiting: usize, running: &[Resources]) -> Option<Resources> {
-        let workers_per_run = if point.fidelity == Fidelity::Flow { Some(1) } else { self.workers_per_run };
-        Self { workers_per_run, ..*self }.fit_size(point.useful_workers, point.footprint, waiting, running)
+        self.fit_demand(point.demand(), waiting, running)
+    }
+
+    pub fn fit_demand(&self, demand: Demand, waiting: usize, running: &[Resources]) -> Option<Resources> {
+        let workers_per_run = if demand.is_estimate { Some(1) } else { self.workers_per_run };
+        Self { workers_per_run, ..*self }.fit_size(demand.useful_workers, demand.footprint, waiting, running)
     }
 
     fn fit_size(
