@@ -35,8 +35,6 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// The work in a round after which a worker calls for the help of those that are off duty, if there are any.
-    pub overload: usize,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or
@@ -46,6 +44,8 @@ pub(crate) struct RoundPlan {
     pub senders: Vec<(usize, Receivers)>,
     /// The reports that the links are to send, each with its step in the round between hosts.
     pub reports: Vec<(usize, Report)>,
+    /// The step whose reports the links are to wait for within this round, since the host has nothing else to do.
+    pub listens_for: Option<usize>,
     /// How many tasks there are, and which has each LP. They seldom change, so they are kept apart from the rest.
     pub tasks: usize,
     pub routes: Box<CachePadded<Routes>>,

@@ -13,7 +13,7 @@
 //! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | whether one worker does a round alone | `choice`, and `sparse` for the blocks that it may leave out |
 //! | rounds that cover many lookaheads | `long_window`, while nothing crosses |
-//! | other hosts | `link`, and `export` for packets and credits |
+//! | other hosts | `link`, `export` for packets and credits, and `serving` for when a worker writes, reads and waits |
 
 mod balancer;
 mod choice;
@@ -23,6 +23,7 @@ mod link;
 mod long_window;
 mod pool;
 mod review;
+mod serving;
 mod sparse;
 mod stride;
 mod transport;
@@ -39,7 +40,6 @@ pub use crate::round::scheduler::Demand;
 use crate::round::scheduler::{Access, Closing, Participant};
 use coordinator::Coordinator;
 use export::Coders;
-use link::Inbound;
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
@@ -83,16 +83,14 @@ pub struct Worker<'p, M: Model> {
     pause_at: usize,
     /// How much it will have done when its solo round is to be shared after all.
     share_at: usize,
-    /// How much it had done when it last had no task.
-    round_began: usize,
-    /// Whether it has looked for helpers since.
-    has_called: bool,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
     wants_cut: bool,
     /// The peers that held up GVT when it last closed a round.
     awaited: Vec<usize>,
+    /// The task and the channel of each link that it has run in this round, and that still waits for a report.
+    listening: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,12 +133,11 @@ pub enum Step<S> {
     /// It closed the round, and has the report of the whole run if that has just been computed. Its next
     /// step opens another, so until then the whole host stands still.
     Closed(Option<Report>),
-    /// Nothing: the host has no work until it [has the frames](Worker::has_awaited_frames) that it waits for.
+    /// Nothing, until it [has the frames](Worker::has_awaited_frames) that it waits for. Either it [listens](Worker::listened_to)
+    /// within a round, or it has closed one, and the whole host has no work.
     AwaitsFrames,
     /// It opened a round, or shared its solo one. Sleeping workers should be woken for it.
     Opened(Demand),
-    /// It has far more to do than usual, and so many tasks wait. As many workers that are off duty should be woken.
-    Overloaded(usize),
     /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
 }
@@ -189,12 +186,11 @@ impl<'p, M: Model> Worker<'p, M> {
             turn_timed_from: None,
             pause_at: 0,
             share_at: usize::MAX,
-            round_began: 0,
-            has_called: false,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
             awaited: Vec::new(),
+            listening: Vec::new(),
         }
     }
 
@@ -220,9 +216,6 @@ impl<'p, M: Model> Worker<'p, M> {
                     return Ok(Step::Opened(Demand::Many));
                 }
                 Phase::Running(work) => {
-                    if let Some(waiting) = self.overload() {
-                        return Ok(Step::Overloaded(waiting));
-                    }
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
                     // A panic in `finish` may have poisoned a lock, which lower LPs must not find so.
@@ -241,25 +234,19 @@ impl<'p, M: Model> Worker<'p, M> {
                         return Ok(Step::Worked(Work::Messaging));
                     }
                 }
-                Phase::Reporting => match self.send_early(self.pool.setup.tuning.least_lanes, transport) {
-                    true => return Ok(Step::Worked(Work::Messaging)),
-                    false => return self.report(),
-                },
+                Phase::Reporting => {
+                    if self.serve_links(transport)? {
+                        return Ok(Step::Worked(Work::Messaging));
+                    } else if self.listening.is_empty() {
+                        return self.report();
+                    }
+                    self.phase = Phase::Claiming;
+                    return Ok(Step::AwaitsFrames);
+                }
                 Phase::Opening(None) if !self.has_awaited_frames(transport) => return Ok(Step::AwaitsFrames),
                 Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
         }
-    }
-
-    /// How many tasks wait for a worker, if it has just become overloaded in a shared round.
-    #[inline]
-    fn overload(&mut self) -> Option<usize> {
-        let control = self.participant.access()?.control;
-        let is_over = self.workspace.work - self.round_began > control.plan.overload;
-        if !is_over || self.participant.is_solo() || std::mem::replace(&mut self.has_called, true) {
-            return None;
-        }
-        Some(self.participant.unclaimed()).filter(|&waiting| waiting > 0)
     }
 
     /// Goes on with the task in hand until it is time to pause. Returns what kind of work was last, and what is next.
@@ -282,12 +269,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 output.report.frame_bytes +=
                     link.export(plan.mail_for_link(*task, &previous), plan, &mut self.coders, transport)
                         as u64;
-                let floor = std::mem::replace(&mut output.report.floor, output.first_imported);
-                let inbound = Inbound { model, link_task: *task, plan, tuning: &pool.setup.tuning, output };
-                link.import(inbound, &mut self.coders, transport)?;
-                output.first_imported = output.report.floor;
-                output.report.floor = floor.min(output.first_imported);
-                worker.work += pool.setup.tuning.least_step;
+                self.participant.keep();
+                self.read_link(transport)?;
+                self.workspace.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
         };
@@ -383,15 +367,6 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
-    /// Says whether it had at `least` so many bytes for any link.
-    fn send_early(&mut self, least: usize, transport: &mut impl Transport) -> bool {
-        let access = self.participant.access().filter(|it| it.control.plan.may_send_early);
-        let Some(Access { control: Coordinator { plan, .. }, output, .. }) = access else { return false };
-        let bytes = self.coders.send_early(output.mail.boxes(&plan.routes), (plan, least), transport);
-        output.report.frame_bytes += bytes as u64;
-        bytes > 0
-    }
-
     /// Its part of what a full round has brought about, now that it has run its tasks.
     fn outcome(&mut self) -> Option<Outcome<M::Statistics>> {
         let ledger = &mut self.workspace.ledger;
@@ -422,7 +397,6 @@ impl<'p, M: Model> Worker<'p, M> {
             self.phase = Phase::Reporting;
             return Ok(Step::Worked(Work::Messaging));
         }
-        (self.round_began, self.has_called) = (self.workspace.work, false);
         self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
@@ -487,12 +461,6 @@ impl<'p, M: Model> Worker<'p, M> {
         Step::Opened(demand)
     }
 
-    /// Whether every peer that holds up GVT has sent something. Reading frames one by one as they come would
-    /// only take more rounds.
-    pub fn has_awaited_frames(&self, transport: &impl Transport) -> bool {
-        self.awaited.iter().all(|&peer| transport.has_input(peer))
-    }
-
     /// Whether a round has opened since it was last [idle](Step::Idle).
     #[inline]
     pub fn is_new_round(&self) -> bool {
@@ -505,7 +473,7 @@ impl<'p, M: Model> Worker<'p, M> {
     }
 
     /// Whether one of the host's workers has any tasks of its own. If not, it need be woken only when it
-    /// [is needed](Self::is_needed), or when another is [overloaded](Step::Overloaded).
+    /// [is needed](Self::is_needed).
     #[inline]
     pub fn is_on_duty(&self, worker: usize) -> bool {
         self.participant.has_queue(worker)
