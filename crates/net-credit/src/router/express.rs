@@ -1,8 +1,10 @@
 //! The *express* hop: a packet is routed, and booked on its output or queued, with no handler. Most hops are of that kind.
 
 use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use warpsim_model::{Credit, Hops, PORTS, Time, prefetch_one};
+use warpsim_net_base::containers::port_set::PortSet;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_topology::packet::Header;
@@ -44,7 +46,10 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
                 Some(chart) => chart.direct_way(router.id, header),
                 None => router.only_way(PortId(input), header, network),
             };
-            router.fetch_exit(way).0
+            match way {
+                Way::UNDECIDED if router.is_express => router.likely_way(PortId(input), header, network).0,
+                way => router.fetch_exit(way).0,
+            }
         },
         #[inline(always)]
         move |device, input, words, way, wires| {
@@ -52,13 +57,13 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
             else {
                 return declined();
             };
-            if Way(way) != Way::UNDECIDED {
+            if Way(way).is_decided() {
                 return router.try_forward((input, words), (Way(way), false), network, wires);
             }
             std::hint::cold_path();
             !wires.is_in_a_hurry()
                 && router.choose_and_forward(
-                    (input, words),
+                    (input, words, Way(way)),
                     &mut loads.borrow_mut(),
                     network,
                     &mut wires.reborrow(),
@@ -103,6 +108,29 @@ impl Router {
             self.fetch_port(way.hop().output);
         }
         way
+    }
+
+    /// The way of a packet that has several, if no load can change it, or else its [favourite](Way::as_favourite): the one that
+    /// wins all ties. It prefetches what the choice will read first.
+    #[inline(never)]
+    fn likely_way(&self, input: PortId, header: &Header, network: &Network) -> Way {
+        let mut is_favourite = false;
+        let foresee = || {
+            self.foreseen_exit((input, header), network, |ports, seed| {
+                is_favourite = true;
+                LoadCache::favourite((ports, seed), |port| self.fetch_port(port))
+            })
+        };
+        // The topology may be a user's, whose panics are for the handler to meet.
+        let exit = catch_unwind(AssertUnwindSafe(foresee)).ok().flatten();
+        let way = exit.map_or(Way::UNDECIDED, |exit| Way::new(exit, header, network.transport.header));
+        let way = self.fetch_exit(way);
+        if is_favourite {
+            prefetch_one(&self.queues);
+            way.as_favourite()
+        } else {
+            way
+        }
     }
 
     /// The same for the only way of a packet that is not direct.
@@ -205,38 +233,37 @@ impl Router {
     #[inline(never)]
     fn choose_and_forward(
         &mut self,
-        (input, words): (PortId, &warpsim_model::Header),
+        (input, words, likely): (PortId, &warpsim_model::Header, Way),
         loads: &mut LoadCache,
         network: &Network,
         wires: &mut Wires,
     ) -> bool {
+        let is_unloaded = |way: &Way| {
+            let port = self.ports.all.get(way.hop().output.index());
+            port.is_some_and(|port| !port.dead && port.load_at(network, wires.moment()) == 0)
+        };
+        let favourite = likely.of_favourite().filter(is_unloaded);
+        let way = favourite.unwrap_or_else(|| self.chosen_way((input, words), loads, network, wires));
+        way != Way::UNDECIDED && self.try_forward((input, words), (way, false), network, wires)
+    }
+
+    /// The way of a packet that may have several, by the loads that their ports have now.
+    #[inline(always)]
+    fn chosen_way(
+        &self,
+        (input, words): (PortId, &warpsim_model::Header),
+        loads: &mut LoadCache,
+        network: &Network,
+        wires: &Wires,
+    ) -> Way {
         // Where packets wait, a new one may well be turned, and the handler would only make the same choice again.
         let may_turn = input.0 >= self.first_endpoint_port
             && network.routing.waypoints_from < u64::MAX
             && !matches!(&self.queues, Queues::Voq(queues) if queues.is_empty());
-        let Some(header) = Header::of(words).filter(|_| !may_turn) else { return false };
-        let Some(exit) = self.chosen_exit((input, header), loads, network, wires) else { return false };
-        self.try_exit((input, header, words), (exit, false), network, wires)
-    }
-
-    /// The way out of a packet that may have several, if it can be [foreseen](warpsim_net_topology::routing::Routing::foresee).
-    #[inline(always)]
-    fn chosen_exit(
-        &self,
-        (input, header): (PortId, &Header),
-        loads: &mut LoadCache,
-        network: &Network,
-        wires: &Wires,
-    ) -> Option<Exit> {
-        let (routing, (goal, place)) =
-            (&network.routing, network.placement.home_in(self.plane, header.destination));
-        if goal == self.id {
-            return Some(self.exit_to_endpoint(place, header));
-        }
-        let (output, class) = routing.foresee(
-            &*network.topology,
-            (self.id, goal),
-            (header, input, input.0 < self.first_endpoint_port),
+        let Some(header) = Header::of(words).filter(|_| !may_turn) else { return Way::UNDECIDED };
+        let exit = self.foreseen_exit(
+            (input, header),
+            network,
             #[inline(always)]
             |ports, seed| {
                 let now = &wires.moment();
@@ -251,6 +278,28 @@ impl Router {
                     },
                 )
             },
+        );
+        exit.map_or(Way::UNDECIDED, |exit| Way::new(exit, header, network.transport.header))
+    }
+
+    /// Its way out, if that can be [foreseen](warpsim_net_topology::routing::Routing::foresee) with this choice among ports.
+    #[inline(always)]
+    fn foreseen_exit(
+        &self,
+        (input, header): (PortId, &Header),
+        network: &Network,
+        least_loaded: impl FnOnce(&PortSet, u64) -> Option<PortId>,
+    ) -> Option<Exit> {
+        let (routing, (goal, place)) =
+            (&network.routing, network.placement.home_in(self.plane, header.destination));
+        if goal == self.id {
+            return Some(self.exit_to_endpoint(place, header));
+        }
+        let (output, class) = routing.foresee(
+            &*network.topology,
+            (self.id, goal),
+            (header, input, input.0 < self.first_endpoint_port),
+            least_loaded,
         )?;
         (class < routing.channels.classes).then(|| Exit {
             output,

@@ -40,6 +40,30 @@ impl Way {
         Self(u64::from(select(fits, last_word, 0)) << u32::BITS | u64::from(select(fits, credit, 0)))
     }
 
+    /// The same way as a *favourite*: one of several, which is taken if its port has no load by then.
+    #[inline(always)]
+    pub fn as_favourite(self) -> Self {
+        if self == Self::UNDECIDED { self } else { Self(self.0 | Self::favour()) }
+    }
+
+    /// The inverse of that, if it is one.
+    #[inline(always)]
+    pub fn of_favourite(self) -> Option<Self> {
+        (self.0 & Self::favour() != 0).then_some(Self(self.0 ^ Self::favour()))
+    }
+
+    /// Whether it is the packet's only way.
+    #[inline(always)]
+    pub fn is_decided(self) -> bool {
+        self != Self::UNDECIDED && self.0 & Self::favour() == 0
+    }
+
+    /// A bit that no channel has.
+    #[inline(always)]
+    fn favour() -> u64 {
+        u64::from(Header::word_of([0, 0, 1 << 7])) << u32::BITS
+    }
+
     #[inline(always)]
     pub fn last_word(self) -> u32 {
         (self.0 >> u32::BITS) as u32

@@ -47,8 +47,7 @@ impl LoadCache {
         fetch: impl Fn(PortId),
         cost: impl Fn(PortId) -> (u64, Time),
     ) -> Option<PortId> {
-        if ports.has_at_most(tie_break::FEW) || ports.len() <= FEW {
-            ports.for_each_word(|first, word| bits(word).for_each(|bit| fetch(PortId((first + bit) as u16))));
+        if fetch_if_few(ports, fetch) {
             return tie_break::draw_among_cheapest(
                 ports,
                 seed,
@@ -60,6 +59,13 @@ impl LoadCache {
             self.words.clear();
         }
         self.least_of_many((ports, seed), now, cost)
+    }
+
+    /// The port that [wins](Self::least_loaded) if its cost is zero. Where they are few, it prefetches them all.
+    #[inline(always)]
+    pub fn favourite((ports, seed): (&PortSet, u64), fetch: impl Fn(PortId)) -> Option<PortId> {
+        fetch_if_few(ports, fetch);
+        tie_break::draw(ports, seed)
     }
 
     #[inline(never)]
@@ -129,6 +135,16 @@ impl Word {
             stale = 1 << winner;
         }
     }
+}
+
+/// Says whether they are few.
+#[inline(always)]
+fn fetch_if_few(ports: &PortSet, fetch: impl Fn(PortId)) -> bool {
+    let are_few = ports.has_at_most(tie_break::FEW) || ports.len() <= FEW;
+    if are_few {
+        ports.for_each_word(|first, word| bits(word).for_each(|bit| fetch(PortId((first + bit) as u16))));
+    }
+    are_few
 }
 
 /// A bit for each of the values that `is_wanted`.
