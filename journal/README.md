@@ -51,6 +51,7 @@ Some things that the entries take for granted:
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
+- [Shorter hops, three stalls, and the end of a run](stalls-and-the-end.md): small gains on the main job, the HyperX's memory, and one codegen unit against 16.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
