@@ -28,6 +28,7 @@ Some things that the entries take for granted:
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
 - [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Why small runs had become slower](small-runs.md): a fault for each worker and page, a model with no seam, and a logarithm.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
@@ -48,6 +49,8 @@ Some things that the entries take for granted:
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
+- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
+- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
@@ -62,6 +65,7 @@ Some things that the entries take for granted:
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
 - [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, four loops for a ring, and why there are no vectors over NICs.
+- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
@@ -77,7 +81,7 @@ Some things that the entries take for granted:
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
-- [Three trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
+- [Trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
@@ -92,13 +96,15 @@ Some things that the entries take for granted:
 - [One roster](roster.md): hosts pass the list of hosts on to each other.
 - [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
 - [Packs of pieces](packs.md): small pieces of rows share a file, so a lost disk costs an old run no more than a new one.
+- [One trait for the authorities](authority-trait.md): what was merged, and why the records on a disk and `--sequential` were not.
 - [Busy is not dead](busy-hosts.md): a host that waits for cores says so and slows down, and idle hosts sleep.
 - [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
 - [What no recovery can mend](limits-of-recovery.md)
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
-- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper loads, and why frames are not kept.
+- [An exchange in one round](listening.md): links listen for their reports, and a long window between hosts takes one round.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper checkpoints and loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back. The run's own etcd, which it kept, was [replaced](run-ids.md).
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
@@ -178,6 +184,7 @@ Some things that the entries take for granted:
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
 - [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
+- [Version 35](version-35.md): fewer timers for short messages.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.

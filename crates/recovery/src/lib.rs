@@ -9,13 +9,19 @@
 //!
 //! Messages carry the sender's state, not changes to it, and are repeated as heartbeats. So any of them
 //! may be lost.
+//!
+//! Each folder uses only those after it: `leader`, `authority`, `epoch`, `keeper`, `participant`, `sickness`, `past`.
 
 mod announcement;
+mod attendance;
 mod authority;
+mod batch;
 mod config;
 mod context;
 mod crowding;
+mod epoch;
 mod failure_rate;
+mod followers;
 mod host_names;
 mod io;
 mod keeper;
@@ -28,24 +34,29 @@ mod node;
 mod outbox;
 mod participant;
 mod parts;
+mod past;
 mod pauses;
 mod plan;
+mod reach;
 mod relay;
 mod replicas;
 mod roster;
 mod shutdown;
 mod sickness;
 mod silence;
+mod succession;
 pub mod timeouts;
+mod token;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
-pub use authority::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
+pub use batch::{Batch, Files, Purpose, Transfer};
 pub use config::{COPIES, Config, ProcessorTimes, Spread};
 pub use io::{Action, FormerNames, Input};
-pub use keeper::{Batch, Files, Purpose, Token, Transfer};
 pub use message::{Message, Stored};
 pub use node::Node;
+pub use past::{AuthorityKind, HostsFile, Mark, Marks, Memory, Note, Proposal, RunState};
 pub use plan::{Member, Origin, Plan};
 pub use roster::{Location, Roster, RosterVersion};
 pub use sickness::failure_policy::Failure;
+pub use token::Token;
 pub use warpsim_catalog::HostId;

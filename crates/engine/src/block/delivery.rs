@@ -1,11 +1,14 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::kernel::{Envelope, Key, LpSpan, Narrow, REACH, copy_fresh};
-use warpsim_model::{Event, Model, Time};
+use smallvec::SmallVec;
+use warpsim_model::kernel::{Envelope, Item, Key, LpSpan, Narrow, REACH, copy_fresh};
+use warpsim_model::{Event, Model, Time, touch};
 
 use super::{Turn, Workspace};
 use crate::Malformed;
-use crate::round::mailbox::{AntiMessage, Bundle, Mailbox, Mailed};
+use crate::round::mail::Letters;
+use crate::round::mailbox::{AntiMessage, Bundle, Mailbox, Mailed, NarrowPages};
+use crate::round::paged_mail::{Page, read_pages};
 use crate::round::plan::{RoundOutput, RoundPlan};
 
 /// Sends are put in the mail once there are so many, so that few are held twice.
@@ -16,32 +19,49 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
-        mail: impl Iterator<Item = Bundle<'m, M::Event>> + Clone,
+        mail: impl Iterator<Item = Letters<'m, M::Event>>,
     ) -> Result<(), Malformed> {
-        mail.clone().for_each(Bundle::touch);
-        for bundle @ Bundle { arrivals, refunds, .. } in mail {
-            for (events, anti_message) in bundle.runs() {
-                self.block.calendar.extend(events);
-                self.worker.work += events.len() / 4;
-                anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
-            }
-            self.block.calendar.extend_narrow(self.plan.mail_base, arrivals);
-            self.block.calendar.extend_narrow(self.plan.mail_base, refunds);
-            self.worker.work += arrivals.len() / 4;
+        let letters = &mut SmallVec::<[_; 64]>::new();
+        mail.for_each(|own| letters.push(own));
+        if letters.is_empty() {
+            return Ok(());
         }
+        let bundles = letters.iter().flat_map(|letters| letters.bundles());
+        bundles.clone().for_each(|bundle| touch(bundle.events));
+        for (events, anti_message) in bundles.flat_map(Bundle::runs) {
+            self.block.calendar.extend(events);
+            self.worker.work += events.len() / 4;
+            anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
+        }
+        self.worker.work += self.read_narrow(letters.iter().filter_map(|letters| letters.arrivals())) / 4;
+        self.read_narrow(letters.iter().filter_map(|letters| letters.refunds()));
         Ok(())
+    }
+
+    /// Files the lists that have these `last` pages, and says how many events they have.
+    #[inline(always)]
+    fn read_narrow<'m, T: Narrow + Item<M::Event> + 'm>(
+        &mut self,
+        last: impl Iterator<Item = Page<'m, T>>,
+    ) -> usize {
+        let (calendar, base, mut count) = (&mut self.block.calendar, self.plan.mail_base, 0);
+        read_pages(last, |page| {
+            calendar.extend_narrow(base, page);
+            count += page.len();
+        });
+        count
     }
 
     /// Ends a quantum: takes the calendar's buckets back, and puts on its way all that the quantum sent and did not file.
     /// Each send that stays in the block stands for `weight` of them in the calendar's census.
     #[inline(always)]
     pub(super) fn dispatch_quantum(&mut self, weight: u32) {
-        if self.worker.effects.quantum.buckets.has_unfiled() {
-            self.post_unfiled();
+        let quantum = &mut self.worker.effects.quantum;
+        self.block.calendar.swap_buckets(quantum);
+        if self.block.calendar.has_unfiled() || !quantum.outgoing.is_empty() {
+            self.post_unfiled(weight);
         }
-        let Workspace { effects, quantum_room, .. } = self.worker;
-        self.block.calendar.swap_buckets(&mut effects.quantum);
-        if !quantum_room.staying.is_empty() {
+        if !self.worker.quantum_room.staying.is_empty() {
             self.file_staying(weight);
         }
         if !self.worker.quantum_room.unusual.is_empty() {
@@ -50,15 +70,26 @@ impl<M: Model> Turn<'_, M> {
     }
 
     #[inline(never)]
-    fn post_unfiled(&mut self) {
+    fn post_unfiled(&mut self, weight: u32) {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
-        let (base, buckets) = (self.block.calendar.base(), &mut effects.quantum.buckets);
+        let (base, buckets) = (self.block.calendar.base(), self.block.calendar.buckets_mut());
         let (staying, firsts) = (&mut quantum_room.staying, Firsts { sent: Time::MAX, exported: Time::MAX });
-        let (mail, own) = (self.output.mail.boxes(&self.plan.routes), self.block.ids.clone().into());
-        let mut post = Post { plan: self.plan, mail, own, firsts, last_real };
+        let ((mail, pages), own) =
+            (self.output.mail.boxes_and_pages(&self.plan.routes), self.block.ids.clone().into());
+        let mut post = Post { plan: self.plan, mail, pages, own, firsts, last_real };
         buckets.events.take_unfiled(|page| post.envelopes(page, &mut staying.events));
-        buckets.arrivals.take_unfiled(|page| post.narrow(page, base, &mut staying.arrivals));
-        buckets.refunds.take_unfiled(|page| post.narrow(page, base, &mut staying.refunds));
+        buckets.arrivals.take_unfiled(|page| post.narrow(page, base, |_| false, &mut staying.arrivals));
+        buckets.refunds.take_unfiled(|page| post.narrow(page, base, |_| false, &mut staying.refunds));
+        if !effects.quantum.outgoing.is_empty() {
+            let mut file = self.block.calendar.narrow_filer(base);
+            post.narrow(
+                effects.quantum.outgoing.take(),
+                base,
+                #[inline(always)]
+                move |item| weight == 0 && file(item),
+                &mut staying.arrivals,
+            );
+        }
         let Firsts { sent, exported } = post.firsts;
         // All were sent with some delay, so these keys are above those of their causes.
         for (first, is_exported) in [(sent, false), (exported, true)] {
@@ -167,6 +198,7 @@ fn note_mail<M: Model>(output: &mut RoundOutput<M>, key: Key, is_exported: bool)
 struct Post<'a, E> {
     plan: &'a RoundPlan,
     mail: &'a mut [Mailbox<E>],
+    pages: &'a mut NarrowPages,
     own: LpSpan,
     firsts: Firsts,
     last_real: &'a mut Key,
@@ -206,28 +238,40 @@ impl<E: Event> Post<'_, E> {
         }
     }
 
+    /// Those that stay are offered to `file` first.
     #[inline(never)]
-    fn narrow<T: Mailed>(&mut self, sends: &[T], base: Time, staying: &mut Vec<T>) {
+    fn narrow<T: Mailed>(
+        &mut self,
+        sends: &[T],
+        base: Time,
+        mut file: impl FnMut(&T) -> bool,
+        staying: &mut Vec<T>,
+    ) {
         let (mail, own, plan, mut firsts) = (&mut *self.mail, self.own, self.plan, self.firsts);
-        let (mailbox_of, links) = (plan.routes.mailboxes(), plan.routes.links());
+        let (task_of, links, pages) = (plan.routes.finder(), plan.routes.links(), T::pages(self.pages));
         // Before this, an event neither prolongs the run nor is out of the mail's reach. None is before the mail's base.
         let usual = self.last_real.time().min(plan.base.saturating_add(REACH));
         for sent in sends {
             let (to, time) = (sent.address().to(), sent.address().time(base));
-            let mailbox = mailbox_of(to);
             debug_assert!(time >= plan.base);
-            if time < usual && !own.holds(to) {
-                firsts.note(time, mailbox < links);
-                mail[mailbox].push_in_reach(sent);
+            if time >= usual {
+                std::hint::cold_path();
+                *self.last_real = sent.key(base).max(*self.last_real);
+            }
+            if own.holds(to) {
+                if !file(sent) {
+                    std::hint::cold_path();
+                    staying.push(*sent);
+                }
                 continue;
             }
-            std::hint::cold_path();
-            *self.last_real = sent.key(base).max(*self.last_real);
-            if own.holds(to) {
-                staying.push(*sent);
+            let task = task_of(to);
+            if time < usual && task >= links {
+                firsts.note(time, false);
+                pages.push(task, sent);
             } else {
-                firsts.note(time, mailbox < links);
-                mail[mailbox].push_narrow(sent, time, plan.base);
+                firsts.note(time, task < links);
+                mail[task.min(links)].push_narrow(sent, time, plan.base);
             }
         }
         self.firsts = firsts;

@@ -8,6 +8,7 @@ use std::hint::select_unpredictable;
 
 use super::lists::UNFILED;
 use super::{Buckets, EarlyCredits, LpSpan, REACH, RING, STAGES, Spacing, list_of};
+use crate::wires::outbox::Outgoing;
 use crate::{Envelope, Link, LpId, Time};
 
 /// There are delays that are too short for each of the three degrees of [closeness](super::Neighbours::closeness), and
@@ -33,6 +34,8 @@ pub struct Quantum<E: Copy> {
     pub(crate) bucket_scale: u64,
     /// Those of the block's calendar.
     pub buckets: Buckets<E>,
+    /// The packets that [outboxes](crate::Outbox) have taken.
+    pub outgoing: Outgoing,
     /// The quantum's own credits.
     pub early: EarlyCredits,
     /// One [alarm](crate::Event::as_alarm) that is due within the quantum, and so before `alarms_before`.
@@ -73,6 +76,7 @@ impl<E: Copy> Default for Quantum<E> {
             bucket_scale: 0,
             block: LpSpan::default(),
             buckets: Buckets::default(),
+            outgoing: Outgoing::default(),
             early: EarlyCredits::default(),
             alarm: None,
             alarms_before: Time::ZERO,
@@ -122,6 +126,14 @@ impl<E: Copy> Quantum<E> {
     #[inline(always)]
     pub(crate) fn is_routine(&self, delay: Time, link: Link) -> bool {
         self.too_soon[link.kind()].is_passed_by(delay)
+    }
+
+    /// A bit for each class of link over which it is.
+    #[inline(always)]
+    pub(crate) fn routine_classes(&self, delay: Time) -> u8 {
+        (0..=DOWNLINK).fold(0, |classes, class| {
+            classes | u8::from(self.too_soon[class * STAGES].is_passed_by(delay)) << class
+        })
     }
 
     /// The same for an event that an LP schedules for itself.

@@ -3,7 +3,7 @@
 //! A sender can't see which of that switch's ports are dead. But what a switch holds to be dead follows from the
 //! scenario, so it reads them from the table that detours use, and so does the switch itself.
 
-use warpsim_model::{Header, Link, Random, Time};
+use warpsim_model::{Header, Link, LpId, Random, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::Frame;
@@ -26,20 +26,32 @@ pub fn address(
     network: &Network,
     cx: &Context,
 ) -> Option<(Link, PortId)> {
-    if let Some(parent) = parent {
-        let (leaf, _) = network.placement.home(frame().destination());
-        if parent.may_lose(|| usual_output(parent, frame(), network)) || frame().leg() != Leg::Direct {
-            return None;
-        }
-        if let Some(child) = parent.fork.child_towards(leaf) {
-            let cables = parent.fork.cables();
-            let cable =
-                if cables == 1 { 0 } else { routes::choose(cables, parent.router, &frame(), network) };
-            let (slice, port) = network.placement.slicing.as_ref()?.address(parent, input, (child, cable));
-            return Some((cx.link_to(slice), port));
-        }
+    let Some(parent) = parent else { return Some((peer, input)) };
+    Some(
+        slice_for((parent, input), frame, network)?
+            .map_or((peer, input), |(slice, port)| (cx.link_to(slice), port)),
+    )
+}
+
+/// The same for one that comes to a parent's `input`: the slice and its port, unless it stays with the parent.
+#[inline(always)]
+fn slice_for(
+    (parent, input): (&Parent, PortId),
+    frame: impl Fn() -> Frame + Copy,
+    network: &Network,
+) -> Option<Option<(LpId, PortId)>> {
+    if parent.may_lose(|| usual_output(parent, frame(), network)) || frame().leg() != Leg::Direct {
+        return None;
     }
-    Some((peer, input))
+    let (leaf, _) = network.placement.home(frame().destination());
+    let Some(child) = parent.fork.child_towards(leaf) else { return Some(None) };
+    let cable = if parent.fork.cables() == 1 { 0 } else { cable_of(parent, frame(), network) };
+    Some(Some(network.placement.slicing.as_ref()?.address(parent, input, (child, cable))))
+}
+
+#[inline(never)]
+fn cable_of(parent: &Parent, frame: Frame, network: &Network) -> u32 {
+    routes::choose(parent.fork.cables(), parent.router, &frame, network)
 }
 
 /// The same for any frame, which will arrive at this `time`. It may begin a detour there.
@@ -50,39 +62,72 @@ pub fn address_with_care(
     network: &Network,
     cx: &Context,
 ) -> (Link, PortId) {
-    let at_slice = parent.zip(network.placement.slicing.as_ref()).and_then(|(parent, slicing)| {
-        let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
-        Some(slicing.address(parent, input, way_down))
-    });
+    let at_slice = parent.and_then(|parent| slice_with_care((parent, input), frame, time, network));
     at_slice.map_or((peer, input), |(slice, port)| (cx.link_to(slice), port))
 }
 
-/// Has a switch send the frame that has this `header` over a sound link, on which it stays narrow.
-#[inline(never)]
-pub fn send(way: &Way, header: &Header, is_marked: bool, flight: Time, network: &Network, cx: &mut Context) {
-    #[cold]
-    #[inline(never)]
-    fn with_care(
-        way: &Way,
-        header: &Header,
-        is_marked: bool,
-        flight: Time,
-        network: &Network,
-        cx: &mut Context,
-    ) {
-        let mut onward = *header;
-        Frame::through_switch(header, is_marked)(&mut onward);
-        let mut frame = Frame::read(way.1.0, &onward);
-        let (to, port) = address_with_care(*way, &mut frame, cx.now() + flight, network, cx);
-        cx.send_packet(to, port.0, flight, frame.header_bytes(), |_| {});
+fn slice_with_care(
+    (parent, input): (&Parent, PortId),
+    frame: &mut Frame,
+    time: Time,
+    network: &Network,
+) -> Option<(LpId, PortId)> {
+    let way_down = parent.fork.child_and_cable(output_at(parent, frame, time, network)?)?;
+    Some(network.placement.slicing.as_ref()?.address(parent, input, way_down))
+}
+
+/// Where the frames go that a switch sends over one sound link, if that leads to a parent.
+#[derive(Clone, Copy)]
+pub struct Onward<'a> {
+    parent: Option<&'a Parent>,
+    input: PortId,
+    /// Its [plain way](warpsim_net_topology::topology::slicing::Slicing::plain_way). Without one there are no LPs.
+    slices: &'a [LpId],
+    port: PortId,
+}
+
+impl<'a> Onward<'a> {
+    #[inline(always)]
+    pub fn new(parent: Option<&'a Parent>, input: PortId, network: &'a Network) -> Self {
+        let way = parent.and_then(|parent| network.placement.slicing.as_ref()?.plain_way(parent, input));
+        let (slices, port) = way.unwrap_or((&[], input));
+        Self { parent, input, slices, port }
     }
 
-    match address(*way, || Frame::read(0, header), network, cx) {
-        Some((to, port)) => {
-            cx.send_packet(to, port.0, flight, header, Frame::through_switch(header, is_marked))
+    /// The slice and its port for the frame that has this `header`, and comes at this `time`, unless it stays with the link's far end. It may
+    /// begin a detour in the `copy` that is sent.
+    #[inline(always)]
+    pub fn slice_for(
+        self,
+        header: &Header,
+        copy: &mut Header,
+        time: Time,
+        network: &Network,
+    ) -> Option<(LpId, u16)> {
+        let (parent, frame) = (self.parent?, || Frame::read(0, header));
+        if self.slices.is_empty() || frame().leg() != Leg::Direct {
+            std::hint::cold_path();
+            return slice_for_any((parent, self.input), copy, time, network);
         }
-        None => with_care(way, header, is_marked, flight, network, cx),
+        let child = parent.fork.child_towards(network.placement.home(frame().destination()).0)?;
+        Some((self.slices[child as usize], self.port.0))
     }
+}
+
+#[inline(never)]
+fn slice_for_any(
+    way: (&Parent, PortId),
+    header: &mut Header,
+    time: Time,
+    network: &Network,
+) -> Option<(LpId, u16)> {
+    let slice = slice_for(way, || Frame::read(0, header), network).unwrap_or_else(|| {
+        let mut frame = Frame::read(way.1.0, header);
+        let slice = slice_with_care(way, &mut frame, time, network);
+        *header = *frame.header_bytes();
+        slice
+    });
+    slice.map(|(slice, port)| (slice, port.0))
 }
 
 /// The port by which a frame that comes to a parent at this `time` goes on, if there is any path.

@@ -35,6 +35,8 @@ pub struct Slice {
 pub struct Parent {
     pub router: RouterId,
     pub fork: Fork,
+    /// The lowest LP of its slices, and the highest.
+    pub slices: [LpId; 2],
     /// Where its children's slices begin in [`Slicing::targets`], and which of their outputs is its first.
     first_target: u32,
     first_output: u16,
@@ -120,6 +122,7 @@ impl Slicing {
                 .filter_map(|far| self.output_to(lp_of(far.router), far))
                 .unzip();
             assert!(outputs.iter().all(|&it| it == outputs[0]), "a tree's children are not wired alike");
+            let slices = [targets.iter().min(), targets.iter().max()].map(|lp| *lp.expect("it has children"));
             let first_target = *lists.entry(targets).or_insert_with_key(|targets| {
                 self.targets.extend(targets);
                 (self.targets.len() - targets.len()) as u32
@@ -128,6 +131,7 @@ impl Slicing {
             self.parents.push(Parent {
                 router,
                 fork,
+                slices,
                 first_target,
                 first_output: outputs[0].0,
                 mortal_ports: 0,
@@ -170,6 +174,14 @@ impl Slicing {
     pub fn address(&self, parent: &Parent, input: PortId, (child, cable): (u32, u32)) -> (LpId, PortId) {
         let output = parent.first_output + cable as u16;
         (self.targets[(parent.first_target + child) as usize], PortId(output << self.input_bits | input.0))
+    }
+
+    /// The same for any child, if the parent has one cable to each and never loses a port: the LPs by child, and the port.
+    #[inline(always)]
+    pub fn plain_way(&self, parent: &Parent, input: PortId) -> Option<(&[LpId], PortId)> {
+        let port = PortId(parent.first_output << self.input_bits | input.0);
+        (parent.mortal_ports == 0 && parent.fork.cables() == 1)
+            .then(|| (&self.targets[parent.first_target as usize..], port))
     }
 
     /// The output and the input that make up the port of an event at a slice.

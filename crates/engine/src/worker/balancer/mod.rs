@@ -32,6 +32,8 @@ const SURGE: f64 = 1.75;
 const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
 const PEAK_DECAY: f64 = 0.9;
+/// A plan is tried in so many rounds at most.
+const MOST_TRIES: u32 = 8;
 /// About what an idle block's turn takes.
 const IDLE_TURN: f64 = 100.0;
 
@@ -40,8 +42,10 @@ pub(super) struct Balancer {
     pub parts: Vec<Part>,
     /// The least delay between two of them.
     pub lookahead: Time,
-    /// A plan that waits for a round outside any long window.
+    /// A plan that waits for a round outside any long window, or for its blocks to settle.
     pub postponed: Option<Vec<Part>>,
+    /// How often the last review's plan has found its blocks unsettled.
+    tries: u32,
     /// While the blocks are merged as for one worker: those from before.
     unmerged: Option<Vec<Part>>,
     wants_merged: bool,
@@ -80,6 +84,7 @@ impl Balancer {
             parts,
             lookahead,
             postponed: None,
+            tries: 0,
             unmerged: None,
             wants_merged: false,
             has_peers: plan.has_peers(),
@@ -96,6 +101,12 @@ impl Balancer {
             backoff: 1,
             unplanned: 0,
         }
+    }
+
+    /// Tells it whether the model's LPs are [advanced](warpsim_model::Advance).
+    #[inline]
+    pub fn set_advancing(&mut self, is_advancing: bool) {
+        self.planner.is_advancing = is_advancing;
     }
 
     /// Whether the blocks are as they would be for one worker.
@@ -132,7 +143,7 @@ impl Balancer {
         self.waited +=
             (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
         let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64;
-        is_due && self.workers > 1 && !self.parts.is_empty()
+        is_due && (self.workers > 1 || self.planner.is_advancing) && !self.parts.is_empty()
     }
 
     /// Begins a review at the time `now`. `work_of` gives the events of a block's task since the last,
@@ -148,12 +159,13 @@ impl Balancer {
         if most as f64 > SURGE * std::mem::replace(&mut self.usual_most, most) as f64 {
             self.backoff = 1;
         }
+        self.planner.clock += self.rounds;
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
         let kind = Rounds {
             are_even: self.most - self.share < self.share / EVEN,
             skip: needed as f64 > SKIPPING * rounds && self.lookahead > Time::ZERO,
         };
-        (self.waited, self.most, self.share) = (0, 0, 0);
+        (self.waited, self.most, self.share, self.tries) = (0, 0, 0, 0);
         let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
         // Measured times only scale a block's events relative to those of other blocks. A block that was never timed
         // gets the mean.
@@ -190,9 +202,18 @@ impl Balancer {
         Some(plan)
     }
 
+    /// Takes back a plan whose blocks have yet to settle. A new one might replace others, which would have to settle in their turn.
+    pub fn try_again(&mut self, plan: Vec<Part>) {
+        self.tries += 1;
+        self.postponed = (self.tries < MOST_TRIES).then_some(plan);
+    }
+
     /// Takes a plan that has been carried out, so that each of its blocks has a task.
     pub fn adopt(&mut self, mut plan: Vec<Part>) {
         let lookahead = self.planner.lookahead_of(&plan);
+        if self.unmerged.is_none() && !self.wants_merged {
+            self.planner.note_cuts(&self.parts, &plan);
+        }
         let rounds = planner::rounds_in(self.lookahead, lookahead);
         plan.iter_mut().for_each(|part| (part.cost, part.peak) = (part.cost / rounds, part.peak / rounds));
         self.unmerged = Some(std::mem::replace(&mut self.parts, plan)).filter(|_| self.wants_merged);
