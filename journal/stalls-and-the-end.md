@@ -2,7 +2,20 @@
 
 **The problem.** The main job took [2.5 to 3 times its limit](where-time-goes.md), and the aim was twice. `bench/fat-tree-collectives` had gained nothing since 0.2.3, and `bench/hyperx-hot-spots` took a third more memory.
 
-RESULT
+**The result** is about 5% on the main job, so the aim is still missed. `5c4de069` and `045b58c3` ran in pairs on 32 cores. The later one also has a change to how workers wait, which is why `hot-groups` gains.
+The machine was slower than when [the main job took 5.3 s](../docs/performance.md). Results and tables were the same, byte for byte, but for the model's version.
+
+| | before, s | after, s | core-seconds of events, before; after | GiB, before; after |
+| --- | --- | --- | --- | --- |
+| the main job | 7.13, 6.00, 6.75 | 6.21, 6.09, 6.52 | 144, 129, 146; 134, 131, 140 | 1.55; 1.65 |
+| … with `--set seed=7451` | 6.49, 6.66, 6.58 | 6.19, 6.06, 6.41 | 142, 144, 142; 136, 131, 135 | 1.57; 1.63 |
+| `bench/hyperx-hot-spots` | 15.46, 12.88, 14.02 | 12.40, 12.47, 13.48 | 204, 189, 209; 189, 188, 202 | 3.78; 3.13 |
+| `bench/fat-tree-collectives` | 9.81, 10.03, 11.17 | 9.14, 9.51, 9.36 | 211, 210, 236; 195, 208, 200 | 3.00; 3.07 |
+| `bench/torus-short-links` | 8.58, 9.35, 10.94 | 8.40, 8.76, 10.55 | 207, 227, 264; 202, 212, 254 | 1.46; 1.54 |
+| `uneven/hot-groups` | 2.55, 2.57, 2.71 | 2.18, 2.15, 2.24 | 42, 41, 43; 40, 40, 42 | 0.30; 0.33 |
+| a fifth of `optimism/on-chip-mesh` | 2.83, 2.59, 2.91 | 2.59, 2.61, 2.60 | 5; 5 | 0.06; 0.07 |
+
+Where nothing else changed it, memory grew by about 0.1 GiB. That is probably the huge pages for the rows, which are whole however little of them is used.
 
 ## Method
 
@@ -27,7 +40,7 @@ A core of these machines runs 12 simple instructions in a nanosecond, which is f
 | Growing the host's heap by 64 MiB at a time while it publishes | encoding the tables: 50 to 30 ms, in single runs | likewise |
 | Huge pages for the rows that finishing adds | not timed by itself; workers had queued for small pages for 30 ms | from a profile |
 | Thinning out a sender's attempts | 510 to 431 MB, where 0.2.3 takes 475 | the HyperX at an eighth of its size, on two workers |
-| An adaptive packet's favourite port, and comparing loads by AVX2 | FAVOURITE | on 32 cores |
+| An adaptive packet's favourite port, and comparing loads by AVX2 | not timed by itself. With all the rest, the fat tree gained 7%, where the torus gained 4 | on 32 cores |
 
 **A hop in a hurry.** The rare ways out of a hop were calls that needed the router, the packet and its way, so the compiler saved those on every hop. Now a charted hop's first try only declines, and the engine tries again out of line.
 Topologies with no chart keep the single try, since most of their packets take the rare ways.
