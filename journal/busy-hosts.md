@@ -43,7 +43,35 @@ The longest wait was not explained. But a crowded host then multiplied the 6 s t
 A last run of the final code, in a build with assertions, took 21 s to its first commit, and five epochs and 37 s after a follower was killed. It was cut off at 110 s, before a commit had followed the leader's death.
 Another took 27 s, and 9 s and 31 s after the two kills. In that one, rival leaders went on for 20 s, and five sound hosts were evicted for being slow to list their disks.
 
-The aims of 15 s and 10 s are missed. Four to eight hosts still begin to lead before they hear the first, and each dials a thousand. Every spare still syncs every record.
+That missed the aims of 15 s and 10 s. Four to eight hosts began to lead before they heard the first, and each dialled a thousand.
+
+## Rival leaders
+
+The host whose turn came first dialled a thousand others at once, so every handshake ended late, and the next sixteen began to lead meanwhile. Each of those dialled all too.
+These are single runs on six cores of a very busy machine. Hosts 0 and 1 share a core that no other host has.
+
+| seconds to the next commit | from the start | a follower is killed | … frozen | the leader is killed | hosts that began to lead then |
+| --- | --- | --- | --- | --- | --- |
+| `5c4de069` | 14.2 | 10.3 | 21.7 | 20.0 | 17 |
+| with the first three changes below | 12.8 | 5.8 | 15.5 | none in 90 | 8 |
+| with all, in a build with assertions | 16.5, 13.7 | 5.9, 6.1 | 9.4, 13.2 | **7.9, 7.1** | 1, 1 |
+
+| change | what it does by itself |
+| --- | --- |
+| A new leader calls 16 hosts, and four more for each that follows it. | Of the eight rivals, two gained many followers. |
+| A host that waits for its turn sleeps, and works its turn out once. | It sorted all hosts 50 times a second. |
+| No host is evicted for starving while many are crowded. | Four needless moves in a minute became none. |
+| A follower dials its leader as soon as their link is closed. A crowded host waits longer for its turn. | Hosts learn of a death together, so they lead in their order. Before, host 1's last message went to a process that was still dying, and its next was due 2 s later. |
+| Messages that have piled up come at one reading of the clock. A crowded leader of many sends fewer heartbeats, and asks less often for leases. | These are for the run with no commit, whose leader shared its core with 200 hosts. Its own disk's answers waited 7 s behind messages, each of which found a step due. |
+
+**The last row is not proven on real processes,** since host 1 now always came to lead. Only the heartbeats have a test in the simulation. The rules of the other rows are planted in `scripts/weakened-rules`, but for the longer wait for a turn.
+
+**A wrong turn.** At first a host probed its leader when a rival called it. That came too late for the host that should have led, and the closed link replaced it.
+While it applied among few hosts too, it changed the simulation's dice, and `commits_go_on_under_pauses_that_move_from_host_to_host` met a gap of over 10 s. That test passes again, unchanged. But its trace is a real weakness:
+once most hosts keep pausing, timeouts outlast the pauses, and a commit needs moments in which none is paused.
+
+**Spares still record every commit.** Without a store or an etcd, a commit is safe because most of the listed hosts have it. If a fixed five kept the records, the loss of those five would leave the rest unable to say what the last commit was,
+which is a weaker promise. The plan and the list of processes still name every spare too. A frozen leader's two neighbours each dial all hosts, and a frozen follower is missed only after 3 to 8 s on these crowded cores.
 
 ## Options
 
