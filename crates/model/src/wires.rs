@@ -5,6 +5,7 @@
 //! sends does not change the order of what another does.
 
 pub(crate) mod advance;
+pub(crate) mod group;
 pub(crate) mod lanes;
 pub(crate) mod outlet;
 pub(crate) mod packets;

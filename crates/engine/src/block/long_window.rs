@@ -59,6 +59,7 @@ impl<M: Model> Turn<'_, M> {
             return;
         }
         assert!(self.block.is_settled(), "a long window opened over speculation");
+        self.disband_groups();
         if self.block.has_history() {
             self.drop_history();
         }
@@ -190,6 +191,7 @@ impl<M: Model> Turn<'_, M> {
                 for (lp, start) in self.block.lps.iter_mut().zip(starts) {
                     *lp = Lp::new(Process::restore(&states[start..]));
                 }
+                self.block.groups = Default::default();
                 self.forget_failures();
                 self.empty_calendar();
                 self.block.calendar.file(&pending);

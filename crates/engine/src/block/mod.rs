@@ -16,6 +16,7 @@
 //! | starting and finishing the LPs | `ends` |
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
+//! | switches that run together with their endpoints | `groups` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
 //! | committing and saving | `fossil` and `shard` |
@@ -26,6 +27,7 @@ mod cancellation;
 mod delivery;
 mod ends;
 mod fossil;
+mod groups;
 mod history;
 mod lineup;
 mod long_window;
@@ -52,6 +54,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use calendar::{Calendar, Room};
+use groups::Groups;
 use history::History;
 pub(crate) use long_window::EVENTS_PER_LP;
 use lp::Lp;
@@ -93,6 +96,7 @@ pub(crate) struct Block<M: Model> {
     pub ids: Range<u32>,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
+    groups: Groups<M>,
     /// Until its first turn: the calendars of the blocks that it was [cut](recut) from, which have its events.
     inherited: Option<Arc<[Calendar<M::Event>]>>,
     /// Whether its calendar has been [told](Calendar::fit) of its LPs, as it is in its first turn.
@@ -192,6 +196,7 @@ impl<M: Model> Block<M> {
             ids,
             lps: Vec::new(),
             calendar: Calendar::new(start),
+            groups: Groups::default(),
             inherited: None,
             is_fitted: false,
             is_trimmed: false,
@@ -358,7 +363,9 @@ impl<M: Model> Turn<'_, M> {
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {
-        self.block.bug.is_none() && (self.plan.runs_ahead() || self.block.has_history())
+        self.block.bug.is_none()
+            && self.block.groups.is_empty()
+            && (self.plan.runs_ahead() || self.block.has_history())
     }
 
     /// Lends the block the worker's room for events.

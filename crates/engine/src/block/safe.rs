@@ -62,6 +62,7 @@ impl<M: Model> Turn<'_, M> {
     /// Returns nothing if there is none, or if it is a maintenance event that is later than every real one: no
     /// straggler can undo that, but the end of the run still can.
     fn run_next_safe_event(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
+        self.disband_groups();
         let (calendar, last_real) = (&mut self.block.calendar, &mut self.worker.last_real);
         let Some(envelope) = calendar.pop_before(horizon) else { return Ok(None) };
         if envelope.key > *last_real && envelope.event.is_maintenance() {

@@ -119,6 +119,7 @@ impl Shard {
 impl<M: Model> Turn<'_, M> {
     /// Saves the block, in which exactly the events before `time` have happened. Only a false report can leave any undone.
     pub fn cut(&mut self, time: Time) -> Result<Shard, Malformed> {
+        self.disband_groups();
         self.commit_before(Key::at(time));
         let (block, pending) = (&*self.block, self.block.calendar.events());
         if !block.history.is_empty() || pending.iter().any(|envelope| envelope.key.time() < time) {

@@ -29,6 +29,8 @@ counts! {
     speculated,
     /// Those of the speculated ones that ran in long windows.
     in_long_windows,
+    /// Packets that went from one LP of a [group](warpsim_model::Group) to another.
+    in_groups,
     /// Events undone.
     rolled_back,
     /// Rollbacks for a straggler or an anti-message. Only those follow a state that the run never has.

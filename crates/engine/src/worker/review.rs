@@ -113,6 +113,7 @@ impl<M: Model> Review<'_, M> {
             enter_home: &|_| {},
         };
         turn.read_mail(plan.mail_for(task, outputs))?;
+        turn.disband_groups();
         turn.drop_history();
         match std::mem::replace(tasks.get(task), Task::Vacant) {
             Task::Block(block) => Ok(block),

@@ -38,6 +38,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
+pub use crate::wires::group::{until, wake_up};
 pub use crate::wires::packets::{PacketRoom, packets};
 pub use crate::wires::{try_hop, wires, wires_of};
 

@@ -58,7 +58,7 @@ impl Address {
 
     /// The [factors](Narrow::factors) of its event, which has this `payload` and this full `time`.
     #[inline(always)]
-    fn factors(self, time: Time, payload: u64) -> [u64; 2] {
+    pub(crate) fn factors(self, time: Time, payload: u64) -> [u64; 2] {
         const SALT: u64 = 0xa076_1d64_78bd_642f;
         [self.0 ^ SALT, payload.wrapping_add(time.0) ^ SALT]
     }
@@ -116,6 +116,13 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    /// All of a `header` in one word, for the digest.
+    #[inline(always)]
+    pub(crate) fn payload(header: &Header) -> u64 {
+        let words: [u64; 4] = zerocopy::transmute!(*header);
+        words.into_iter().fold(0, |sum: u64, word| sum.rotate_left(27).wrapping_add(word))
+    }
+
     /// A copy of its header. Vectors can take five columns of wide words apart, and not ten of narrow ones.
     #[inline(always)]
     pub fn header_by_wide_words(&self) -> Header {
@@ -143,9 +150,7 @@ impl Narrow for Arrival {
 
     #[inline(always)]
     fn factors(&self, base: Time) -> [u64; 2] {
-        let words: [u64; 4] = zerocopy::transmute!(self.header);
-        let payload = words.into_iter().fold(0, |sum: u64, word| sum.rotate_left(27).wrapping_add(word));
-        self.address.factors(self.address.time(base), payload)
+        self.address.factors(self.address.time(base), Self::payload(&self.header))
     }
 
     #[inline(always)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Sealed, Statistics};
+use crate::Portable;
 
 /// Each power of two is split into 2⁷ bins, so a bin's middle is within 0.4% of all its values.
 const PRECISION: u32 = 7;
@@ -14,7 +15,7 @@ fn shift_of(value: u64) -> u32 {
 }
 
 /// The values of some quantity, such as a latency. Its total is their [`Histogram`].
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize, Portable)]
 pub struct Distribution(Histogram);
 
 impl Distribution {
@@ -22,19 +23,6 @@ impl Distribution {
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
         self.0.record(value);
-    }
-
-    /// Whether two values have the same bin.
-    #[inline(always)]
-    pub fn are_alike(one: u64, other: u64) -> bool {
-        let shift = shift_of(one);
-        one >> shift == other >> shift
-    }
-
-    /// Counts so many values with this `sum`, of which the least and the greatest [are alike](Self::are_alike).
-    #[inline(always)]
-    pub fn record_alike(&mut self, extremes: [u64; 2], count: u64, sum: u128) {
-        self.0.record_alike(extremes, count, sum);
     }
 }
 
@@ -53,7 +41,7 @@ impl Statistics for Distribution {
 }
 
 /// Counts values in logarithmic bins. The minimum, mean and maximum are exact.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Histogram {
     count: u64,
     sum: u128,
@@ -66,29 +54,24 @@ impl Histogram {
     /// Counts one value.
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
-        self.record_alike([value; 2], 1, value.into());
-    }
-
-    #[inline(always)]
-    fn record_alike(&mut self, [least, most]: [u64; 2], count: u64, sum: u128) {
-        let shift = shift_of(least);
-        let bin = ((shift as usize) << PRECISION) + (least >> shift) as usize;
+        let shift = shift_of(value);
+        let bin = ((shift as usize) << PRECISION) + (value >> shift) as usize;
         match self.bins.get_mut(bin) {
-            Some(bin) if self.min <= least && most <= self.max => *bin += count,
-            _ => self.record_extremes([least, most], count, bin),
+            Some(bin) if self.min <= value && value <= self.max => *bin += 1,
+            _ => self.record_extreme(value, bin),
         }
-        self.count += count;
-        self.sum += sum;
+        self.count += 1;
+        self.sum += u128::from(value);
     }
 
-    /// Puts the first values into their bin, or some with the least or the greatest so far.
+    /// Puts the first value into its bin, or the least or the greatest so far.
     #[cold]
     #[inline(never)]
-    fn record_extremes(&mut self, [least, most]: [u64; 2], count: u64, bin: usize) {
+    fn record_extreme(&mut self, value: u64, bin: usize) {
         self.bins.resize(self.bins.len().max(bin + 1), 0);
-        self.bins[bin] += count;
-        self.min = if self.count == 0 { least } else { self.min.min(least) };
-        self.max = self.max.max(most);
+        self.bins[bin] += 1;
+        self.min = if self.count == 0 { value } else { self.min.min(value) };
+        self.max = self.max.max(value);
     }
 
     /// How many values were counted.

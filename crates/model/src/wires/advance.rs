@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use crate::{Context, Impossible, Model, Packets, Time};
+use crate::{Context, Group, Impossible, LpId, Model, Packets, Time};
 
 /// For speed only: takes an LP's [packets](crate::Wires::send_packet) many at a time, and does its own work in between,
 /// for which a handler needs [wake-ups](Context::wake_at).
@@ -31,6 +31,18 @@ pub trait Advance<M: Model>: Sized {
     #[inline]
     fn due(&self, _lp: &M::Lp) -> Time {
         Time::ZERO
+    }
+
+    /// Before a switch takes these `packets`: a group of it and its endpoints, if that is likely to pay. When the engine
+    /// `insists`, in order to check it, there is one wherever there can be.
+    #[inline]
+    fn gather(
+        &mut self,
+        _lp: (LpId, &mut M::Lp),
+        _packets: &Packets,
+        _insists: bool,
+    ) -> Option<Box<dyn Group<M>>> {
+        None
     }
 
     /// Prefetches what an LP points to, two turns before it has these `packets`, and these `events` among others.

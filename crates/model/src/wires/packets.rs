@@ -88,6 +88,17 @@ impl<'a> Packets<'a> {
         self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
     }
 
+    /// Offers each to `take`, and keeps those that it does not, in their order.
+    #[inline(always)]
+    pub fn take_if(&mut self, mut take: impl FnMut(Packet<'a>) -> bool) {
+        let (stubs, mut left) = (std::mem::take(&mut self.stubs), 0);
+        for nth in 0..stubs.len() {
+            stubs[left] = stubs[nth];
+            left += usize::from(!take(packet_of(stubs[nth], self.arrivals, self.base)));
+        }
+        self.stubs = &mut stubs[..left];
+    }
+
     /// Whether there is an `nth`, and it comes before the one at some `place` among `others` of the same call, if there is one.
     #[inline(always)]
     pub fn precedes(&self, nth: usize, others: &Packets, place: usize) -> bool {

@@ -4,9 +4,10 @@
 //! events of its own. The device only says when it next has work, and is woken then unless something else comes first.
 //! The parallel engine does that for a whole quantum at once, and the handler for each instant.
 
-use warpsim_model::{Advance, Impossible, Packets, Time, ensure};
+use warpsim_model::{Advance, Group, Impossible, LpId, Packets, Time, ensure};
 
 use super::device::Device;
+use super::group::Leaf;
 use super::nic::counter::Summing;
 use super::wake_up::wake_at;
 use super::{Context, Event};
@@ -49,6 +50,19 @@ impl Advance<EthernetModel> for Advancer<'_> {
     fn due(&self, device: &Device) -> Time {
         let [links, timers] = device.due();
         links.min(timers)
+    }
+
+    #[inline(always)]
+    fn gather(
+        &mut self,
+        (lp, device): (LpId, &mut Device),
+        frames: &Packets,
+        insists: bool,
+    ) -> Option<Box<dyn Group<EthernetModel>>> {
+        let Device::Switch(switch) = device else { return None };
+        let is_wanted =
+            insists || switch.patience().is_over(frames) && switch.is_worth_gathering(frames, self.network);
+        is_wanted.then(|| Leaf::gather(lp, switch, self.network))?
     }
 
     #[inline(always)]

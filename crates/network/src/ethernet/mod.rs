@@ -7,6 +7,7 @@ pub mod advance;
 pub mod design;
 pub mod device;
 pub mod frame;
+pub mod group;
 mod longest_path;
 pub mod nic;
 pub mod parts;

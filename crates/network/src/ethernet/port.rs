@@ -39,7 +39,7 @@ pub struct Port {
     pub control_run: u32,
     /// The size and the class of that data packet.
     pub data_bytes: u16,
-    data_class: u8,
+    pub data_class: u8,
     /// A bit for each class that has data waiting, and for each that the neighbour has paused.
     pub backlogged: u8,
     pub paused: u8,

@@ -142,11 +142,6 @@ pub enum Observation {
     DeliveredMany(Deliveries),
     /// That of one of those, if its message was created in the measuring window.
     Latency(Time),
-    /// Those of several, which are [alike](warpsim_model::Distribution::are_alike).
-    Latencies {
-        least: Time,
-        of: Deliveries,
-    },
     Dropped(Time),
     /// That is settled `now`, and happens at a later `time`.
     DropBooked {
@@ -274,7 +269,7 @@ pub struct Deliveries {
     hops: u64,
     latency_sum: u64,
     pub latency_max: u64,
-    last: Time,
+    pub last: Time,
 }
 
 impl Deliveries {

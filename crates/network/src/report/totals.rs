@@ -59,7 +59,7 @@ statistics! {
         pub(super) waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub(super) waiting_endpoints: Sum,
-        pub(super) packet_latency: Distribution,
+        pub(crate) packet_latency: Distribution,
         pub(super) entries: Keyed<EntryId, MessageTally>,
         pub(super) patterns: Keyed<EntryId, traffic::Tally>,
         /// Of the messages of each stream and each timed list, and of each kind of wait that a service measures for itself.
@@ -210,11 +210,6 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
-        Observation::Latencies { least, of } => totals.packet_latency.record_alike(
-            [least.0, of.latency_max],
-            of.packets.into(),
-            of.latency_sum.into(),
-        ),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),

@@ -23,6 +23,7 @@ mod ethernet_connections;
 mod ethernet_defaults;
 mod ethernet_departures;
 mod ethernet_figures;
+mod ethernet_groups;
 mod ethernet_nics;
 mod ethernet_plain_port;
 mod ethernet_slices;

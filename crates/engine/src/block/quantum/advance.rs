@@ -5,11 +5,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use warpsim_model::kernel::{self, Key, Narrow, Stub};
-use warpsim_model::{Advance, Impossible, LpId, Model, Random, Time, prefetch_one};
+use warpsim_model::kernel::{self, Key, Narrow, SWITCHES, Stub};
+use warpsim_model::{Advance, Group, Impossible, LpId, Model, Random, Time, Until, prefetch_one};
 
 use super::run::{Run, Running};
 use crate::Totals;
+use crate::block::groups::Groups;
 use crate::block::turns::{LpTurn, Turns};
 use crate::current_event::CurrentEvent;
 use crate::fetch::fetch_lp;
@@ -23,16 +24,26 @@ const FEW_LPS: usize = 24;
 /// Of an LP's other events, at most so many are fetched for.
 const FETCHED: usize = 16;
 
+/// The group that an LP is in, if any, and the place of its switch in the block.
+type InGroup<'a, M> = Option<(&'a mut (dyn Group<M> + 'static), u32)>;
+
 impl<M: Model> Run<'_, M> {
-    /// Runs all events of a stage, in a bucket of this `length`. If it `splits` calls, it does so at random.
+    /// Runs all events of a stage, in a bucket of this `length`. If it `splits` calls, it does so at random. It is
+    /// given the block's `groups` if that may have any.
     #[inline(never)]
-    pub fn advance(&mut self, advancer: impl Advance<M>, turns: &mut Turns, length: Time, splits: bool) {
+    pub fn advance(
+        &mut self,
+        advancer: impl Advance<M>,
+        (groups, turns): (Option<&mut Groups<M>>, &mut Turns),
+        length: Time,
+        splits: bool,
+    ) {
         self.totals.merge(Totals::of_narrow(self.arrivals, self.order.base));
         turns.arrange(self.block.clone(), (self.arrivals, self.order.base), self.events);
         turns.room.length = length;
         self.call.effects.quantum.refuse_alarms();
         self.call.effects.advancing_until = self.limit.time();
-        if catch("`advance`", || self.take_turns(advancer, turns, splits)).flatten().is_err() {
+        if catch("`advance`", || self.take_turns(advancer, (groups, turns), splits)).flatten().is_err() {
             self.abandon();
         }
         let effects = &mut *self.call.effects;
@@ -44,26 +55,48 @@ impl<M: Model> Run<'_, M> {
     fn take_turns(
         &mut self,
         mut advancer: impl Advance<M>,
-        turns: &mut Turns,
+        (mut groups, turns): (Option<&mut Groups<M>>, &mut Turns),
         splits: bool,
     ) -> Result<(), Impossible> {
+        if let Some(groups) = groups.as_mut().filter(|groups| !groups.is_empty()) {
+            self.advance_groups(&mut advancer, (groups, turns), splits)?;
+        }
+        groups.take_if(|_| self.order.stage != Some(SWITCHES));
         let (count, current_event) = (turns.turns.len(), CurrentEvent::installed());
         let lead = if self.is_cold || count > FEW_LPS { AHEAD[0] } else { 0 };
-        let last = self.limit.time() - Time(1);
         for furthest in 0..count + lead {
             if lead > 0 {
                 self.fetch_for_turns(&advancer, turns, furthest);
             }
-            let Some(mut turn) = turns.turns.get(furthest.wrapping_sub(lead)).cloned() else { continue };
+            let Some(turn) = turns.turns.get(furthest.wrapping_sub(lead)).cloned() else { continue };
             self.mark_stretch(current_event, LpId(self.block.start + turn.lp));
-            let is_simple = turn.others.is_empty() && !splits;
-            if !(is_simple && self.call_once(&mut advancer, (turn.lp, &mut turn.packets), last, turns)?) {
-                self.take_in_parts(&mut advancer, turn, turns, splits)?;
+            if let Some(groups) = groups.as_mut().filter(|_| turn.others.is_empty())
+                && self.gather(&mut advancer, &turn, (groups, turns), splits)?
+            {
+                continue;
             }
+            self.take_turn(&mut advancer, None, turn, turns, splits)?;
         }
         let counters = &mut self.lps[0].process.counters;
         advancer.finish(&mut kernel::context(&mut self.call, LpId(self.block.start), Key::ZERO, counters));
         Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn take_turn(
+        &mut self,
+        advancer: &mut impl Advance<M>,
+        mut group: InGroup<M>,
+        mut turn: LpTurn,
+        turns: &mut Turns,
+        splits: bool,
+    ) -> Result<(), Impossible> {
+        let until = kernel::until(self.limit.time() - Time(1), self.limit);
+        let is_simple = turn.others.is_empty() && !splits;
+        if is_simple && self.call_once((advancer, &mut group), (turn.lp, &mut turn.packets), until, turns)? {
+            return Ok(());
+        }
+        self.take_in_parts(advancer, group, turn, turns, splits)
     }
 
     /// Fetches the LP of the `furthest` turn, and what those of nearer ones point to.
@@ -101,24 +134,28 @@ impl<M: Model> Run<'_, M> {
     }
 
     /// Advances the LP that has this `index`, and takes the packets that it has had off the `span`. Says whether it has got
-    /// `through` that time.
+    /// all the way.
     #[inline(always)]
     fn call_once(
         &mut self,
-        advancer: &mut impl Advance<M>,
+        (advancer, group): (&mut impl Advance<M>, &mut InGroup<M>),
         (index, span): (u32, &mut Range<usize>),
-        through: Time,
+        until: Until,
         Turns { stubs, room, .. }: &mut Turns,
     ) -> Result<bool, Impossible> {
         let (lp, process) = (LpId(self.block.start + index), &mut self.lps[index as usize].process);
-        if span.start == span.end && advancer.due(&process.state) > through {
+        if span.start == span.end && group.is_none() && advancer.due(&process.state) > until.through {
             return Ok(true);
         }
         let packets =
             &mut kernel::packets((self.arrivals, self.order.base), &mut stubs[span.clone()], Some(room));
         self.call.effects.is_advancing = true;
+        let model = self.call.model;
         let cx = &mut kernel::context(&mut self.call, lp, Key::at(self.order.base), &mut process.counters);
-        advancer.advance(&mut process.state, packets, through, cx)?;
+        match group {
+            Some((group, _)) => group.advance(model, &mut process.state, packets, until, cx)?,
+            None => advancer.advance(&mut process.state, packets, until.through, cx)?,
+        }
         (span.start, self.call.effects.is_advancing) = (span.end - packets.len(), false);
         if self.call.effects.quantum.needs_attention {
             self.attend_to_advance(lp)?;
@@ -135,6 +172,7 @@ impl<M: Model> Run<'_, M> {
     fn take_in_parts(
         &mut self,
         advancer: &mut impl Advance<M>,
+        mut group: InGroup<M>,
         LpTurn { lp: index, mut packets, mut others }: LpTurn,
         turns: &mut Turns,
         splits: bool,
@@ -156,7 +194,12 @@ impl<M: Model> Run<'_, M> {
             };
             let count = turns.stubs[packets.clone()].iter().take_while(is_before).count();
             let mut part = packets.start..packets.start + count;
-            let is_through = self.call_once(advancer, (index, &mut part), through, turns)?;
+            let is_through = self.call_once(
+                (advancer, &mut group),
+                (index, &mut part),
+                kernel::until(through, end),
+                turns,
+            )?;
             // If it was interrupted, it may have got as far as the event that did that.
             (packets.start, reached) = (part.start, through.min(self.first_late().time()));
             if !is_through || split.is_some() {
@@ -169,6 +212,13 @@ impl<M: Model> Run<'_, M> {
             let Some(place) = place else { return Ok(()) };
             if let Some(&(_, later)) = turns.others[others.clone()].get(FETCHED / 2) {
                 prefetch_one(&self.events[later as usize - self.arrivals.len()]);
+            }
+            if let Some((group, switch)) = &mut group {
+                group.release(
+                    self.call.model,
+                    index - *switch - 1,
+                    &mut self.lps[index as usize].process.state,
+                );
             }
             self.running = Running::At(place);
             self.handle_envelope(place, &current_event.marker())?;

@@ -16,6 +16,7 @@
 mod advance;
 mod credits;
 mod fetching;
+mod groups;
 mod hops;
 mod leaders;
 mod merge;
@@ -76,9 +77,11 @@ impl<M: Model> Turn<'_, M> {
         // The calendar may have been tuned just now.
         let is_staged = self.block.calendar.is_staged();
         for stage in 0..STAGES {
-            let due = &mut self.worker.quantum_room.due;
-            self.block.calendar.take_due(stage, limit, due);
-            if due.is_empty() || !is_staged && stage + 1 < STAGES {
+            self.block.calendar.take_due(stage, limit, &mut self.worker.quantum_room.due);
+            if !self.block.groups.is_empty() {
+                self.prepare_groups(stage, limit);
+            }
+            if !self.has_work_due() || !is_staged && stage + 1 < STAGES {
                 continue;
             }
             if has_history && !self.settle_due() {
@@ -90,7 +93,28 @@ impl<M: Model> Turn<'_, M> {
             limit = self.block.bug.as_ref().map_or(limit, |&(trigger, _)| trigger);
         }
         self.block.calendar.end_quantum(limit);
+        if !self.block.groups.is_empty() {
+            self.follow_groups(limit);
+        }
         taken
+    }
+
+    #[inline(always)]
+    fn has_work_due(&self) -> bool {
+        !(self.worker.quantum_room.due.is_empty() && self.block.groups.is_empty())
+    }
+
+    /// Whether what is due in a `stage` may be advanced through. An instant's work comes before its events, so only whole
+    /// instants can be. And a credit that is counted early may yet have to happen among the packets.
+    #[inline(always)]
+    pub(super) fn may_advance(&self, stage: Option<usize>, limit: Key) -> bool {
+        let due = &self.worker.quantum_room.due;
+        !self.setup.is_cautious
+            && stage.is_some()
+            && limit == Key::at(limit.time())
+            && due.events.len() + due.arrivals.len() <= Stub::PLACES
+            && due.refunds.is_empty()
+            && self.worker.effects.quantum.early.refunds.is_empty()
     }
 
     /// Makes the history of the LPs that have events due final. If any of them has gone too far, or has sends that are
@@ -135,7 +159,7 @@ impl<M: Model> Turn<'_, M> {
             ledger.totals.merge(counted);
             self.note_safe(counted.real as usize);
         }
-        if !self.worker.quantum_room.due.is_empty() {
+        if self.has_work_due() {
             self.run_events(stage, limit, is_cold, weight);
         }
         if has_credits {
@@ -145,21 +169,14 @@ impl<M: Model> Turn<'_, M> {
 
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
+        let advancer = self.model.advancer().filter(|_| self.may_advance(stage, limit));
+        let may_group = advancer.is_some() && !self.block.has_history() && self.block.suspended.is_empty();
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
         let QuantumRoom { due, sorter, turns, late, unusual, notes, lineup, ways, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
         let is_fast = !self.setup.is_cautious;
-        // An instant's work comes before its events, so only whole instants can be advanced through. And a credit that has been
-        // counted early may yet have to happen among the packets.
-        let advancer = self.model.advancer().filter(|_| {
-            is_fast
-                && stage.is_some()
-                && limit == Key::at(limit.time())
-                && events <= Stub::PLACES
-                && effects.quantum.early.refunds.is_empty()
-        });
         let has_leaders = stage.is_some_and(|stage| {
             let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
             stage != SWITCHES && self.model.advancer().is_none() && range.contains(&events)
@@ -222,7 +239,10 @@ impl<M: Model> Turn<'_, M> {
             bug: None,
         };
         match advancer {
-            Some(advancer) => run.advance(advancer, turns, spacing.length(), self.setup.tuning.splits_calls),
+            Some(advancer) => {
+                let groups = may_group.then_some(&mut self.block.groups);
+                run.advance(advancer, (groups, turns), spacing.length(), self.setup.tuning.splits_calls)
+            }
             None => run.run(),
         }
         let Run { alarms, recalled, bug, .. } = run;
@@ -236,6 +256,9 @@ impl<M: Model> Turn<'_, M> {
         if bug.is_some() {
             self.worker.activity.suspensions += 1;
             self.block.bug = bug;
+            if !self.block.groups.is_empty() {
+                self.abandon_groups(limit.time());
+            }
         }
         self.note_safe(ran - wake_ups);
         self.worker.work += wake_ups * WAKE_UP_WORK;

@@ -234,14 +234,17 @@ impl<M: Model> Run<'_, M> {
     /// to try it on. So GVT must not pass any of these events.
     #[cold]
     pub fn abandon(&mut self) {
-        let places = 0..(self.arrivals.len() + self.events.len()) as u32;
-        let first = places
-            .map(|place| self.order.key_at(place, self.arrivals, self.events))
-            .fold(self.limit, Key::min);
-        self.bug = Some((first, Err(FastPathFailure(self.limit.time()))));
+        self.bug = Some((self.first_key(), Err(FastPathFailure(self.limit.time()))));
         self.call.effects.quantum.refuse_alarms();
         self.drop_effects();
         self.late.clear();
+    }
+
+    /// That of the earliest of its events.
+    #[cold]
+    pub fn first_key(&self) -> Key {
+        let places = 0..(self.arrivals.len() + self.events.len()) as u32;
+        places.map(|place| self.order.key_at(place, self.arrivals, self.events)).fold(self.limit, Key::min)
     }
 
     fn drop_effects(&mut self) {

@@ -25,7 +25,7 @@ impl<L: LinkLayer> Endpoint<L> {
 
     /// Does the first of that.
     #[inline(always)]
-    fn work(
+    pub(super) fn work(
         &mut self,
         counter: &mut impl Counter,
         network: &Network,
@@ -52,7 +52,6 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         self.prefetch_for_timers(through);
         while !cx.is_interrupted() {
-            self.advance_steadily(frames, through, counter, network, cx);
             let due = self.sender.wake_at.min(self.sender.timers.alarm());
             if due <= frames.peek_time().unwrap_or(through) {
                 cx.set_time(due);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Distribution, Time};
+use warpsim_model::{Portable, Time};
 
 use crate::packet::Leg;
 use crate::report::{Deliveries, Delivery, Observation};
@@ -34,7 +34,7 @@ impl Counter for OneByOne {
 }
 
 /// Adds up the packets of one [plain period](crate::report::Recording::plain_period). It must be [flushed](Self::flush).
-#[derive(Default)]
+#[derive(Default, Portable)]
 pub struct Summing {
     period: Range<Time>,
     sent: u32,
@@ -75,28 +75,17 @@ impl Summing {
         self.period.clone()
     }
 
-    /// So many new packets have left within its period.
+    /// Whether its period holds all these `times`.
     #[inline(always)]
-    pub fn count_sent_many(&mut self, packets: u32) {
-        self.sent += packets;
+    pub fn holds(&self, times: &Range<Time>) -> bool {
+        self.period.start <= times.start && times.end <= self.period.end
     }
 
-    /// Some routine packets have come within its period, with this `least` latency. If their message is measured, all are given.
+    /// So many new packets have been `sent` within its period, and some routine ones `delivered`. Their latencies are left out.
     #[inline(always)]
-    pub fn count_delivered_many(
-        &mut self,
-        (all, least): (Deliveries, Time),
-        latencies: Option<impl Iterator<Item = Time>>,
-        cx: &mut Context<impl AnyNetwork>,
-    ) {
-        self.delivered.merge(all);
-        match latencies {
-            Some(_) if Distribution::are_alike(least.0, all.latency_max) => {
-                cx.observe(Observation::Latencies { least, of: all })
-            }
-            Some(latencies) => latencies.for_each(|latency| cx.observe(Observation::Latency(latency))),
-            None => {}
-        }
+    pub fn count_many(&mut self, sent: u32, delivered: Deliveries) {
+        self.sent += sent;
+        self.delivered.merge(delivered);
     }
 
     #[cold]

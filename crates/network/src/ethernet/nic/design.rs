@@ -43,8 +43,8 @@ pub struct NicDesign {
     /// Whether only lost packets are sent again; and if so, whether one counts as lost once a later one has arrived.
     pub is_selective: bool,
     pub takes_gaps_for_losses: bool,
-    /// Whether NICs can have [steady](super::steady) stretches.
-    pub has_steady_stretches: bool,
+    /// Whether NICs can have [lanes](super::lane).
+    pub has_lanes: bool,
     pub shape: Shape,
     profiles: Vec<Profile>,
     ladder: Ladder,
@@ -239,7 +239,7 @@ impl NicDesign {
             protocol,
             is_selective,
             takes_gaps_for_losses: keeps_within_window && !is_sprayed && parts.routing.keeps_flows_together(),
-            has_steady_stretches: is_selective && needs.grants.is_none(),
+            has_lanes: is_selective && needs.grants.is_none() && parts.planes == 1 && ack_bytes <= packet,
             shape: Shape {
                 planes: parts.planes,
                 classes: parts.classes.iter().max().map_or(1, |most| most + 1),

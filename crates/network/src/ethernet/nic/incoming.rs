@@ -49,19 +49,64 @@ pub struct Incoming {
     pub parts: PartQueue<Expected>,
 }
 
-/// The full packets that a receiver expects next.
-#[derive(Clone, Copy)]
-pub struct Expectation {
+/// What a [lane](super::lane) keeps of a connection whose packets come in order.
+#[derive(Portable)]
+pub struct Receiving {
     pub source: EndpointId,
-    /// Of the first.
+    /// Of the packet that it expects next.
     pub sequence: u32,
-    /// All that it has had before that, and since its last acknowledgement.
-    pub bytes: u32,
-    pub unacknowledged: u32,
+    /// Whether that packet's latency counts.
+    pub is_measured: bool,
+    /// Its connection's bytes up to the last acknowledgement, and since.
+    acknowledged: u32,
+    unacknowledged: u32,
+    /// As in a [`HeldAck`].
+    entropy: u16,
+    first: Time,
+    latest: Time,
 }
 
-impl Expectation {
-    pub const NOTHING: Self = Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, unacknowledged: 0 };
+/// It expects nothing.
+impl Default for Receiving {
+    fn default() -> Self {
+        let (sequence, is_measured, acknowledged, unacknowledged, entropy, first, latest) =
+            Default::default();
+        Self {
+            source: EndpointId(u32::MAX),
+            sequence,
+            is_measured,
+            acknowledged,
+            unacknowledged,
+            entropy,
+            first,
+            latest,
+        }
+    }
+}
+
+impl Receiving {
+    /// Whether the next packet draws one.
+    #[inline(always)]
+    pub fn is_ack_due(&self, design: &NicDesign) -> bool {
+        self.unacknowledged + design.full_bytes >= design.ack_every
+    }
+
+    /// Takes such a packet, and gives its answer.
+    #[inline(always)]
+    pub fn acknowledge(&mut self, frame: &Frame, design: &NicDesign) -> Frame {
+        self.acknowledged = self.acknowledged.wrapping_add(self.unacknowledged + design.full_bytes);
+        (self.sequence, self.unacknowledged) = (self.sequence.wrapping_add(1), 0);
+        frame.plain_ack(self.acknowledged)
+    }
+
+    /// Takes any other.
+    #[inline(always)]
+    pub fn hold(&mut self, frame: &Frame, now: Time, design: &NicDesign) {
+        self.first = std::hint::select_unpredictable(self.unacknowledged == 0, now, self.first);
+        (self.sequence, self.unacknowledged) =
+            (self.sequence.wrapping_add(1), self.unacknowledged + design.full_bytes);
+        (self.entropy, self.latest) = (frame.entropy, now);
+    }
 }
 
 /// What a receiver notes of a part.
@@ -243,40 +288,40 @@ impl Incoming {
         (reception, answer)
     }
 
-    /// What comes next in a [steady](super::steady) stretch, if it is in one.
+    /// For a lane, if routine packets that come in order from `now` on need no decision. The last of a part is never routine.
     #[inline(always)]
-    pub fn expectation(&self) -> Option<Expectation> {
-        let Self { source, bytes, unacknowledged, recent, .. } = *self;
+    pub fn receiving(&self, now: Time, network: &Network) -> Option<Receiving> {
+        let Self {
+            source, bytes, unacknowledged, recent, held: HeldAck { entropy, first, latest, .. }, ..
+        } = *self;
         let next = self.received.cumulative;
         let is_steady =
             self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && recent.has_number(next);
-        is_steady.then(|| Expectation {
+        is_steady.then(|| Receiving {
             source,
             sequence: recent.first + (next - recent.start),
-            bytes,
+            is_measured: self.is_measured && network.recording.window.from() <= now,
+            acknowledged: bytes.wrapping_sub(unacknowledged),
             unacknowledged,
+            entropy,
+            first,
+            latest,
         })
     }
 
-    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). If any are
-    /// `held` after its last acknowledgement, it is told how many, when the first came, and the latest.
+    /// Catches up with the packets that a `lane` has taken, and returns their number.
     #[inline(always)]
-    pub fn receive_expected(
-        &mut self,
-        count: u32,
-        held: Option<(u32, Time, (Time, Frame))>,
-        design: &NicDesign,
-    ) {
-        let answered = count - held.map_or(0, |(held, ..)| held);
-        if answered > 0 {
-            self.bytes = self.bytes.wrapping_add(answered * design.full_bytes);
-            self.note_acknowledgement();
+    pub fn catch_up(&mut self, lane: &Receiving) -> u32 {
+        let &Receiving { sequence, acknowledged, unacknowledged, entropy, first, latest, .. } = lane;
+        let count = sequence - self.recent.first - (self.received.cumulative - self.recent.start);
+        if count > 0 {
+            self.received.cumulative += count;
+            (self.bytes, self.unacknowledged) = (acknowledged.wrapping_add(unacknowledged), unacknowledged);
+            let (sequence, packet) = (sequence - 1, self.received.cumulative - 1);
+            let held = HeldAck { sequence, packet, entropy, plane: PortId(0), first, latest };
+            self.held = if unacknowledged > 0 { held } else { HeldAck::default() };
         }
-        self.received.cumulative += count;
-        if let Some((held, first, (time, latest))) = held {
-            self.count(held * design.full_bytes, first);
-            self.hold(&latest, self.received.cumulative - 1, time);
-        }
+        count
     }
 
     #[inline(always)]

@@ -71,6 +71,12 @@ impl Ready {
         self.first.front.filter(|_| self.others.is_empty())
     }
 
+    /// The first of any queue.
+    #[inline(always)]
+    pub fn only(&self) -> Option<Handle> {
+        self.first.front.or_else(|| self.others.iter().find_map(|queue| queue.front))
+    }
+
     /// Prefetches the ends of its first queue.
     #[inline(always)]
     pub fn prefetch(&self) {

@@ -168,16 +168,14 @@ impl Scoreboard {
     /// The same for a new packet whose record fits.
     #[inline(always)]
     pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
-        self.noting_new()(progress.next, now);
+        self.note_new(progress.next, now);
         (progress.next, progress.unsent) = (progress.next + 1, progress.next + 1);
     }
 
-    /// What makes the record of such a packet.
+    /// Makes the record of such a `packet`.
     #[inline(always)]
-    pub fn noting_new(&mut self) -> impl FnMut(u32, Time) {
-        let ring = self.ring_mut();
-        let mask = ring.len().checked_sub(1).expect("a ring has room");
-        move |packet, now| ring[packet as usize & mask] = Record::new(now, 1)
+    pub fn note_new(&mut self, packet: u32, now: Time) {
+        *self.record_mut(packet) = Record::new(now, 1);
     }
 
     #[inline(always)]

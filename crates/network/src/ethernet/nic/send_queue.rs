@@ -59,10 +59,17 @@ impl SendQueue {
         self.parts.oldest.span.end() <= end
     }
 
-    /// Whether a `packet` is of its first part, and that is the one that was last looked up.
+    /// The number of the packet with a `sequence` number, if that is of its first part and is not the last of it.
     #[inline(always)]
-    pub fn is_in_oldest_part(&self, packet: u32) -> bool {
-        self.recent.first == self.parts.oldest.span.first && self.recent.has_number(packet)
+    pub fn inner_number_in_oldest(&self, sequence: u32) -> Option<u32> {
+        let span = self.parts.oldest.span;
+        Span { packets: span.packets - 1, ..span }.number_of(sequence)
+    }
+
+    /// How far sequence numbers are ahead of packets' numbers, in the part that was last looked up.
+    #[inline(always)]
+    pub fn sequence_offset(&self) -> u32 {
+        self.recent.first.wrapping_sub(self.recent.start)
     }
 
     /// Returns the sequence numbers of the first part, and whether it has others. Only then is that one taken out.

@@ -153,8 +153,9 @@ impl<C: Listed> Table<C> {
 
     /// The one that was found last, if it is its peer's only one.
     #[inline(always)]
-    pub fn recent(&mut self) -> Option<&mut C> {
-        self.at(self.recent.slot).map(|(_, connection)| connection)
+    pub fn recent(&self) -> Option<Handle> {
+        let slot = self.recent.slot;
+        self.slots.get(slot as usize).map(|it| Handle { slot, serial: it.serial })
     }
 
     #[inline(never)]

@@ -46,7 +46,7 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn may_go_by_output(&mut self, frames: usize, network: &Network) -> bool {
+    pub(super) fn may_go_by_output(&mut self, frames: usize, network: &Network) -> bool {
         let is_independent = self.derived.is_independent.unwrap_or_else(|| self.is_independent(network));
         self.derived.is_independent = Some(is_independent);
         is_independent && (self.derived.is_carefree || self.look_for_care(frames))

@@ -4,6 +4,7 @@ use warpsim_model::Portable;
 
 use super::agenda::Agenda;
 use crate::ethernet::frame::{Flag, Frame};
+use crate::ethernet::group::payoff::Patience;
 use crate::ethernet::port::Port;
 
 /// Each part is worked out when it is first needed.
@@ -15,6 +16,7 @@ pub struct Derived {
     /// Whether no frame that waits [needs care](needs_care). If that is not known, it is looked into after so many more frames.
     pub is_carefree: bool,
     pub frames_until_look: usize,
+    pub patience: Patience,
 }
 
 impl Derived {

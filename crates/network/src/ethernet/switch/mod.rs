@@ -18,6 +18,7 @@ mod calm;
 mod control;
 mod derived;
 pub mod design;
+pub mod downlinks;
 pub mod features;
 mod in_order;
 mod lag;

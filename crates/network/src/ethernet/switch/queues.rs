@@ -107,6 +107,11 @@ impl Queue {
         totals.bytes -= u64::from(bytes);
     }
 
+    /// How many packets it has.
+    pub fn packets(&self) -> usize {
+        self.frames.len() as usize
+    }
+
     pub fn last(&self) -> Option<&Frame> {
         (self.bytes > 0).then(|| self.frames.last())
     }

@@ -1,8 +1,8 @@
 //! A connection at its sender, from when it is given a message until all that it has is acknowledged or given up.
 
+mod lane;
 mod path;
 mod planes;
-mod steady;
 mod timeouts;
 
 use std::mem::offset_of;
@@ -10,7 +10,7 @@ use std::mem::offset_of;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time};
 
-pub use self::steady::SteadyLink;
+pub use self::lane::Sending;
 pub use self::timeouts::{Expiry, Insistence};
 use super::design::{NicDesign, ProfileId, Terms};
 use super::entropy::{Entropies, plane_of};
