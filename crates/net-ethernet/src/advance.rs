@@ -57,12 +57,12 @@ impl Advance<EthernetModel> for Advancer<'_> {
         &mut self,
         (lp, device): (LpId, &mut Device),
         frames: &Packets,
-        insists: bool,
+        (now, insists): (Time, bool),
     ) -> Option<Box<dyn Group<EthernetModel>>> {
         let Device::Switch(switch) = device else { return None };
         let is_wanted =
             insists || switch.patience().is_over(frames) && switch.is_worth_gathering(frames, self.network);
-        is_wanted.then(|| Leaf::gather(lp, switch, self.network))?
+        is_wanted.then(|| Leaf::gather((lp, switch), (now, insists), self.network))?
     }
 
     #[inline(always)]

@@ -18,6 +18,13 @@ pub(super) struct LpTurn {
     pub others: Range<usize>,
 }
 
+impl LpTurn {
+    /// That of one which has no events.
+    pub fn idle(lp: u32) -> Self {
+        Self { lp, packets: 0..0, others: 0..0 }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Turns {
     /// For each LP that has any event, in ascending order.

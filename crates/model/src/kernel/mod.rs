@@ -26,7 +26,7 @@ pub use spacing::Spacing;
 pub use span::{LpSpan, Neighbours};
 pub use stubs::Stub;
 pub(crate) use stubs::{are_in_order, sort as sort_stubs, sort_track};
-pub use vectors::{only_with_avx512, with_avx2};
+pub use vectors::{only_with_avx2, only_with_avx512, with_avx2};
 
 pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};

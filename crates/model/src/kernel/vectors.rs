@@ -25,6 +25,18 @@ pub fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// The same, but without those it gives nothing.
+#[inline(always)]
+pub fn only_with_avx2<T>(work: impl FnOnce() -> T) -> Option<T> {
+    return_if_it_has!(
+        "avx2,bmi1,bmi2,lzcnt,popcnt" = "avx2" && "bmi1" && "bmi2" && "lzcnt" && "popcnt",
+        #[inline(always)]
+        || Some(work())
+    );
+    drop(work);
+    None
+}
+
 /// Runs `work` with AVX-512. Without that it gives nothing.
 #[inline(always)]
 pub fn only_with_avx512<T>(work: impl FnOnce() -> T) -> Option<T> {

@@ -33,14 +33,14 @@ pub trait Advance<M: Model>: Sized {
         Time::ZERO
     }
 
-    /// Before a switch takes these `packets`: a group of it and its endpoints, if that is likely to pay. When the engine
-    /// `insists`, in order to check it, there is one wherever there can be.
+    /// Before a switch takes these `packets`, in a stretch that begins `now` or later: a group of it and its endpoints, if that is
+    /// likely to pay. When the engine `insists`, in order to check it, there is one wherever there can be.
     #[inline]
     fn gather(
         &mut self,
         _lp: (LpId, &mut M::Lp),
         _packets: &Packets,
-        _insists: bool,
+        (_now, _insists): (Time, bool),
     ) -> Option<Box<dyn Group<M>>> {
         None
     }

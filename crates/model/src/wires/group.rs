@@ -26,9 +26,14 @@ pub trait Group<M: Model>: Portable + Send {
         cx: &mut Context<M>,
     ) -> Result<(), Impossible>;
 
-    /// Takes its `nth` endpoint, which has no events from outside, as far as it easily can. Says whether that is all the way
-    /// `through` some time. Otherwise [`Self::advance`] does the rest.
-    fn advance_quietly(&mut self, model: &M, nth: u32, lp: &mut M::Lp, through: Time) -> bool;
+    /// Its `nth` endpoint has events from outside in this stretch, and is to be left to [`Self::advance`].
+    fn exclude(&mut self, nth: u32);
+
+    /// Takes the other endpoints `through` the stretch, each as far as it easily can. It acts for them all as the first.
+    fn advance_together(&mut self, model: &M, through: Time, cx: &mut Context<M>) -> Result<(), Impossible>;
+
+    /// The next endpoint that this has left to [`Self::advance`], from the `first` on.
+    fn next_left(&self, first: u32) -> Option<u32>;
 
     /// Brings the state of its `nth` endpoint up to date, for the handler.
     fn release(&mut self, model: &M, nth: u32, lp: &mut M::Lp);

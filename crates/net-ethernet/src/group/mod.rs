@@ -2,42 +2,43 @@
 //! one NIC to the next on the same leaf, in the middle of a long message. `journal/leaf-groups.md` has the reasons.
 //!
 //! ```text
-//!              ┌───────────────── a frame stays in its track ─────────────────┐
-//!  lane ─▶ uplink ─▶ switch ─▶ downlink ─▶ lane
-//!    ▼                 ▲ ▼        ▼        ▲ ▼
-//!    └─▶ calendar ─────┘ └ general output ─┘ └ general NIC ─▶ calendar
+//!  lanes ─▶ rows at the switch ─▶ downlinks ─▶ rows at the NICs ─▶ lanes
+//!    ▼            ▲     ▼                              ▼
+//!    └─▶ calendar ┘     └▶ an output ─▶ calendar ─▶ a NIC ─▶ calendar
 //! ```
 //!
-//! A NIC's [lane](super::nic::lane) puts a frame into the [track] of the NIC that it is for. The switch's
-//! [downlink](super::switch::downlinks) only changes its time there, and the other lane takes it. Both do only the plain case, and
-//! leave anything else to the general code, one step at a time. What that sends goes through the calendar, and joins the track
-//! when it is due. The handler never has a group, so the reference checks all of this.
+//! Frames wait in [rows], by the step of time in which they come. In each step, [vectors](vector) work out when each of the
+//! switch's [downlinks](crate::switch::downlinks) sends, and then each NIC's [lane](crate::nic::lanes). Both do only the plain case.
+//! One that meets anything else stops, and the general code takes that output or that NIC through the rest of the quantum.
+//! The handler never has a group, so the reference checks all of this.
 
 pub mod payoff;
-pub mod track;
+pub mod rows;
+pub mod vector;
 
-use warpsim_model::{
-    Distribution, Group, Header, Impossible, Kept, LpId, Output, Packets, Portable, Statistics, Time, Until,
-};
-
-use self::payoff::Payoff;
-use self::track::{Track, Tracks};
-use crate::device::Device;
-use crate::model::{Context, EthernetModel, Event};
-use crate::nic::counter::Summing;
-use crate::nic::lane::Lane;
-use crate::switch::Switch;
-use crate::switch::downlinks::Downlinks;
-use crate::wake_up::wake_at;
+use warpsim_model::{Group, Header, Impossible, Kept, LpId, Output, Packets, Portable, Time, Until};
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_base::link::LinkKind;
 use warpsim_net_design::Network;
 use warpsim_net_figures::totals::Tally;
 
+use self::payoff::Payoff;
+use self::rows::{Clock, Rows, Store};
+use crate::device::Device;
+use crate::model::{Context, EthernetModel, Event};
+use crate::nic::lanes::Lanes;
+use crate::switch::Switch;
+use crate::switch::downlinks::Downlinks;
+use crate::wake_up::wake_at;
+
+/// A frame leaves within so many steps of the one in which that is settled, whose own two ends may be cut off.
+const SPARE_STEPS: usize = 6;
+const MOST_STEPS: usize = 256;
+
 #[derive(Portable)]
 pub struct Leaf {
     downlinks: Downlinks,
-    lanes: Vec<Lane>,
+    lanes: Lanes,
     shared: Shared,
 }
 
@@ -50,42 +51,54 @@ pub struct Shared {
     pub first_port: PortId,
     /// Only NICs with this kind of link have lanes.
     pub link: LinkKind,
-    /// No NIC has anything left to do before this time.
-    pub since: Time,
-    pub tracks: Tracks,
+    /// By NIC: the class of the data that its rows take, if they take any frames.
+    pub classes: Vec<Option<u8>>,
+    pub clock: Clock,
+    /// By kind of frame: those that come to the switch, and those that come to the NICs.
+    pub at_switch: [Rows; 2],
+    pub at_nics: [Rows; 2],
+    pub store: Store,
+    /// A frame's event at the switch is counted as it enters a row, and that at its NIC as it leaves one.
     pub kept: Kept,
-    pub counter: Summing,
-    /// Of the packets that lanes have delivered.
-    pub latencies: Distribution,
     pub payoff: Payoff,
+    /// Whether it does without the processor's vectors, so that the check mode covers that too.
+    pub is_plain: bool,
 }
 
 impl Leaf {
     /// See [`Advance::gather`](warpsim_model::Advance::gather).
     #[inline(never)]
-    pub fn gather(lp: LpId, switch: &mut Switch, network: &Network) -> Option<Box<dyn Group<EthernetModel>>> {
-        if !network.nic().has_lanes {
+    pub fn gather(
+        (lp, switch): (LpId, &mut Switch),
+        (now, insists): (Time, bool),
+        network: &Network,
+    ) -> Option<Box<dyn Group<EthernetModel>>> {
+        let (first_port, link, classes) = network.nic().has_lanes.then(|| switch.downlinks(network))??;
+        let [up, down] = [true, false].map(|to_switch| network.transits.usual(link, to_switch));
+        // No quantum is longer than the way up.
+        let steps = |way: Time| (way.0 / up.full.length.0.max(1)) as usize + SPARE_STEPS;
+        let steps = [steps(up.full.flight), steps(up.ack.flight + down.full.flight)];
+        let is_in_reach = up.full.length.0.saturating_mul(4 * steps[0].max(steps[1]) as u64) < Clock::LIFE.0;
+        if !is_in_reach || steps[1] > MOST_STEPS || up.full.length == Time::ZERO {
             return None;
         }
-        let (downlinks, first_port, link) = Downlinks::new(switch, network)?;
-        let data = downlinks.classes().chain([None]).map(Track::new).collect();
-        let control = downlinks.classes().chain([None]).map(|class| Track::new(class.and(Some(0)))).collect();
-        let lanes = Vec::from_iter(downlinks.classes().map(|_| Lane::default()));
-        let ((since, kept, counter, latencies, payoff), tracks) =
-            (Default::default(), Tracks { data, control });
+        let ([at_switch, at_nics], nics) =
+            (steps.map(|steps| [(); 2].map(|()| Rows::new(steps, classes.len()))), classes.len());
         let shared = Shared {
             switch: lp,
             router: switch.id,
             first_port,
             link,
-            since,
-            tracks,
-            kept,
-            counter,
-            latencies,
-            payoff,
+            classes,
+            clock: Clock::new(now, up.full.length),
+            at_switch,
+            at_nics,
+            store: Store::default(),
+            kept: Kept::default(),
+            payoff: Payoff::new(insists),
+            is_plain: insists && lp.0.count_ones() % 2 == 1,
         };
-        Some(Box::new(Self { downlinks, lanes, shared }))
+        Some(Box::new(Self { downlinks: Downlinks::new(nics, now), lanes: Lanes::new(nics, now), shared }))
     }
 
     #[inline(always)]
@@ -96,7 +109,7 @@ impl Leaf {
 
 impl Group<EthernetModel> for Leaf {
     fn endpoints(&self) -> u32 {
-        self.lanes.len() as u32
+        self.shared.classes.len() as u32
     }
 
     fn admits(&self, header: &Header) -> bool {
@@ -118,54 +131,58 @@ impl Group<EthernetModel> for Leaf {
             }
             Device::Endpoint(nic) => {
                 let nth = self.nth(cx.me());
-                self.lanes[nth].advance((nic, nth, &mut self.shared), frames, until, network, cx)
+                self.lanes.advance_generally((nic, nth, &mut self.shared), frames, until, network, cx)
             }
         }
     }
 
-    fn advance_quietly(
+    fn exclude(&mut self, nth: u32) {
+        self.lanes.stop(nth as usize);
+    }
+
+    fn advance_together(
         &mut self,
         network: &EthernetModel,
-        nth: u32,
-        device: &mut Device,
         through: Time,
-    ) -> bool {
-        let Device::Endpoint(nic) = device else { return false };
-        self.lanes[nth as usize].advance_quietly((nic, nth as usize, &mut self.shared), through, network)
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.lanes.advance(&mut self.shared, through, network, cx)
+    }
+
+    fn next_left(&self, first: u32) -> Option<u32> {
+        self.lanes.next_stopped(first as usize, &self.shared).map(|nth| nth as u32)
     }
 
     fn release(&mut self, network: &EthernetModel, nth: u32, device: &mut Device) {
         if let Device::Endpoint(nic) = device {
-            self.lanes[nth as usize].unload(nic, &mut self.shared, network);
+            self.lanes.unload((nic, nth as usize, &mut self.shared), network);
         }
     }
 
-    fn finish(&mut self, network: &EthernetModel, cx: &mut Context) -> bool {
-        self.shared.counter.flush(cx);
-        self.shared.since = self.downlinks.clock();
-        self.shared.counter.period_of(self.shared.since, network, cx);
-        self.shared.payoff.is_worth_keeping(self.lanes.len())
+    fn finish(&mut self, _: &EthernetModel, cx: &mut Context) -> bool {
+        let end = self.lanes.finish(cx);
+        self.shared.payoff.is_worth_keeping(self.shared.classes.len())
+            && end < self.shared.clock.time(0) + Clock::LIFE
     }
 
     fn give_back(&mut self, network: &EthernetModel, device: &mut Device, cx: &mut Context) {
         let due = match device {
             Device::Switch(switch) => {
                 self.downlinks.give_back((switch, &mut self.shared), network, cx);
-                switch.patience().note(&self.shared.payoff, self.lanes.len());
+                switch.patience().note(&self.shared.payoff, self.shared.classes.len());
                 [switch.due(), Time::MAX]
             }
             Device::Endpoint(nic) => {
                 let nth = self.nth(cx.me());
-                self.lanes[nth].give_back((nic, nth, &mut self.shared), network, cx);
+                self.lanes.give_back((nic, nth, &mut self.shared), network, cx);
                 nic.due()
             }
         };
-        cx.set_time(Time::ZERO);
         due.into_iter().for_each(|time| wake_at(time, cx));
     }
 
     fn end(&mut self, output: &mut Output<Tally>) {
-        output.statistics.packet_latency.merge(std::mem::take(&mut self.shared.latencies));
+        self.lanes.end(output);
     }
 
     fn kept(&mut self) -> &mut Kept {

@@ -11,9 +11,9 @@ const MOST_DOUBLINGS: u8 = 10;
 /// A group is judged after so many quanta.
 const TRIAL: u32 = 16;
 /// What one of a lane's steps saves, and what a general step and a NIC's turn lose, in tens of instructions.
-const SAVED: i64 = 30;
-const LOST_BY_STEP: i64 = 20;
-const LOST_BY_TURN: i64 = 6;
+const SAVED: i64 = 35;
+const LOST_BY_STEP: i64 = 30;
+const LOST_BY_TURN: i64 = 20;
 /// The same for gathering and disbanding a group, for each NIC.
 const LOST_BY_GATHERING: i64 = 400;
 
@@ -56,9 +56,15 @@ pub struct Payoff {
     quanta: u32,
     /// In the earlier ones.
     total: i64,
+    /// Whether it is kept whatever it costs.
+    is_forced: bool,
 }
 
 impl Payoff {
+    pub fn new(is_forced: bool) -> Self {
+        Self { is_forced, ..Self::default() }
+    }
+
     fn of_trial(&self, nics: usize) -> i64 {
         let turns = i64::from(self.quanta) * nics as i64;
         SAVED * self.steps_in_lanes as i64 - LOST_BY_STEP * self.general_steps as i64 - LOST_BY_TURN * turns
@@ -68,7 +74,7 @@ impl Payoff {
     #[inline]
     pub fn is_worth_keeping(&mut self, nics: usize) -> bool {
         self.quanta += 1;
-        if self.quanta < TRIAL {
+        if self.quanta < TRIAL || self.is_forced {
             return true;
         }
         let gain = self.of_trial(nics);

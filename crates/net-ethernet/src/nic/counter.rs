@@ -75,12 +75,6 @@ impl Summing {
         self.period.clone()
     }
 
-    /// Whether its period holds all these `times`.
-    #[inline(always)]
-    pub fn holds(&self, times: &Range<Time>) -> bool {
-        self.period.start <= times.start && times.end <= self.period.end
-    }
-
     /// So many new packets have been `sent` within its period, and some routine ones `delivered`. Their latencies are left out.
     #[inline(always)]
     pub fn count_many(&mut self, sent: u32, delivered: Deliveries) {

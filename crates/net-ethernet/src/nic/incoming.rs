@@ -49,63 +49,21 @@ pub struct Incoming {
     pub parts: PartQueue<Expected>,
 }
 
-/// What a [lane](super::lane) keeps of a connection whose packets come in order.
-#[derive(Portable)]
-pub struct Receiving {
-    pub source: EndpointId,
-    /// Of the packet that it expects next.
+/// The full packets that a receiver expects next.
+#[derive(Clone, Copy, Default, Portable)]
+pub struct Expectation {
+    /// Of the first.
     pub sequence: u32,
-    /// Whether that packet's latency counts.
-    pub is_measured: bool,
-    /// Its connection's bytes up to the last acknowledgement, and since.
-    acknowledged: u32,
-    unacknowledged: u32,
-    /// As in a [`HeldAck`].
-    entropy: u16,
-    first: Time,
-    latest: Time,
+    /// All that it has had before that, and since its last acknowledgement.
+    bytes: u32,
+    pub unacknowledged: u32,
 }
 
-/// It expects nothing.
-impl Default for Receiving {
-    fn default() -> Self {
-        let (sequence, is_measured, acknowledged, unacknowledged, entropy, first, latest) =
-            Default::default();
-        Self {
-            source: EndpointId(u32::MAX),
-            sequence,
-            is_measured,
-            acknowledged,
-            unacknowledged,
-            entropy,
-            first,
-            latest,
-        }
-    }
-}
-
-impl Receiving {
-    /// Whether the next packet draws one.
+impl Expectation {
+    /// All that it will have had once the packet with a `sequence` number has come.
     #[inline(always)]
-    pub fn is_ack_due(&self, design: &NicDesign) -> bool {
-        self.unacknowledged + design.full_bytes >= design.ack_every
-    }
-
-    /// Takes such a packet, and gives its answer.
-    #[inline(always)]
-    pub fn acknowledge(&mut self, frame: &Frame, design: &NicDesign) -> Frame {
-        self.acknowledged = self.acknowledged.wrapping_add(self.unacknowledged + design.full_bytes);
-        (self.sequence, self.unacknowledged) = (self.sequence.wrapping_add(1), 0);
-        frame.plain_ack(self.acknowledged)
-    }
-
-    /// Takes any other.
-    #[inline(always)]
-    pub fn hold(&mut self, frame: &Frame, now: Time, design: &NicDesign) {
-        self.first = std::hint::select_unpredictable(self.unacknowledged == 0, now, self.first);
-        (self.sequence, self.unacknowledged) =
-            (self.sequence.wrapping_add(1), self.unacknowledged + design.full_bytes);
-        (self.entropy, self.latest) = (frame.entropy, now);
+    pub fn bytes_through(&self, sequence: u32, full_bytes: u32) -> u32 {
+        self.bytes.wrapping_add((sequence - self.sequence + 1).wrapping_mul(full_bytes))
     }
 }
 
@@ -288,40 +246,39 @@ impl Incoming {
         (reception, answer)
     }
 
-    /// For a lane, if routine packets that come in order from `now` on need no decision. The last of a part is never routine.
+    /// For a [lane](super::lanes), if routine packets that come in order need no decision. The last of a part is never routine.
     #[inline(always)]
-    pub fn receiving(&self, now: Time, network: &Network) -> Option<Receiving> {
-        let Self {
-            source, bytes, unacknowledged, recent, held: HeldAck { entropy, first, latest, .. }, ..
-        } = *self;
-        let next = self.received.cumulative;
+    pub fn expectation(&self) -> Option<Expectation> {
+        let (Self { bytes, unacknowledged, recent, .. }, next) = (self, self.received.cumulative);
         let is_steady =
             self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && recent.has_number(next);
-        is_steady.then(|| Receiving {
-            source,
+        is_steady.then(|| Expectation {
             sequence: recent.first + (next - recent.start),
-            is_measured: self.is_measured && network.recording.window.from() <= now,
-            acknowledged: bytes.wrapping_sub(unacknowledged),
-            unacknowledged,
-            entropy,
-            first,
-            latest,
+            bytes: *bytes,
+            unacknowledged: *unacknowledged,
         })
     }
 
-    /// Catches up with the packets that a `lane` has taken, and returns their number.
+    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). If some are
+    /// `held` after its last acknowledgement, it is told when the first and the latest of those came, and the latest's `entropy`.
     #[inline(always)]
-    pub fn catch_up(&mut self, lane: &Receiving) -> u32 {
-        let &Receiving { sequence, acknowledged, unacknowledged, entropy, first, latest, .. } = lane;
-        let count = sequence - self.recent.first - (self.received.cumulative - self.recent.start);
-        if count > 0 {
-            self.received.cumulative += count;
-            (self.bytes, self.unacknowledged) = (acknowledged.wrapping_add(unacknowledged), unacknowledged);
-            let (sequence, packet) = (sequence - 1, self.received.cumulative - 1);
-            let held = HeldAck { sequence, packet, entropy, plane: PortId(0), first, latest };
-            self.held = if unacknowledged > 0 { held } else { HeldAck::default() };
+    pub fn receive_expected(
+        &mut self,
+        [count, held]: [u32; 2],
+        ([first, latest], entropy): ([Time; 2], u16),
+        design: &NicDesign,
+    ) {
+        if count > held {
+            self.bytes = self.bytes.wrapping_add((count - held).wrapping_mul(design.full_bytes));
+            self.note_acknowledgement();
         }
-        count
+        self.received.cumulative += count;
+        if held > 0 {
+            self.count(held * design.full_bytes, first);
+            let packet = self.received.cumulative - 1;
+            let sequence = self.recent.first + (packet - self.recent.start);
+            self.held = HeldAck { sequence, packet, entropy, plane: PortId(0), latest, ..self.held };
+        }
     }
 
     #[inline(always)]

@@ -26,7 +26,7 @@ mod handle;
 mod held_telemetry;
 mod idle;
 mod incoming;
-pub mod lane;
+pub mod lanes;
 pub mod link_layer;
 mod pacer;
 mod packet_set;

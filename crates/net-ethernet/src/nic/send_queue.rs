@@ -59,11 +59,10 @@ impl SendQueue {
         self.parts.oldest.span.end() <= end
     }
 
-    /// The number of the packet with a `sequence` number, if that is of its first part and is not the last of it.
+    /// All of its first part but the last packet.
     #[inline(always)]
-    pub fn inner_number_in_oldest(&self, sequence: u32) -> Option<u32> {
-        let span = self.parts.oldest.span;
-        Span { packets: span.packets - 1, ..span }.number_of(sequence)
+    pub fn inner_of_oldest(&self) -> Span {
+        Span { packets: self.parts.oldest.span.packets - 1, ..self.parts.oldest.span }
     }
 
     /// How far sequence numbers are ahead of packets' numbers, in the part that was last looked up.

@@ -151,6 +151,12 @@ impl<C: Listed> Table<C> {
         self.at(slot)
     }
 
+    /// Lends a connection out, or takes it back. Nothing else may be done in between.
+    #[inline(always)]
+    pub fn exchange(&mut self, handle: Handle, other: &mut Option<C>) {
+        std::mem::swap(&mut self.slots[handle.slot as usize].connection, other);
+    }
+
     /// The one that was found last, if it is its peer's only one.
     #[inline(always)]
     pub fn recent(&self) -> Option<Handle> {

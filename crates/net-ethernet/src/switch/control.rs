@@ -106,6 +106,12 @@ pub fn is_turn_of_data(run: u32, data_bytes: u32, weight: Option<u32>, header: u
     }
 }
 
+/// The shortest run for which that is so.
+#[inline]
+pub fn longest_run(data_bytes: u32, weight: Option<u32>, header: u32) -> u32 {
+    weight.unwrap_or_else(|| (data_bytes / header.max(1)).max(1))
+}
+
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.
 #[inline(always)]
 fn has_room(port: &Port, queued: Time, limits: &Limits, cx: &Context) -> bool {

@@ -1,7 +1,9 @@
 //! The turns of a block's [groups](crate::block::groups) in a stage.
 
+use std::ops::Range;
+
 use warpsim_model::kernel::{self, Key, SWITCHES};
-use warpsim_model::{Advance, Impossible, LpId, Model, Random, Time};
+use warpsim_model::{Advance, Group, Impossible, LpId, Model, Random, Time};
 
 use super::run::Run;
 use crate::block::groups::{Gathered, Groups};
@@ -20,39 +22,65 @@ impl<M: Model> Run<'_, M> {
         (groups, turns): (&mut Groups<M>, &mut Turns),
         splits: bool,
     ) -> Result<(), Impossible> {
-        let (mut next, mut left, last) = (0, 0, self.limit.time() - Time(1));
+        let (mut next, mut left, is_first_stage) = (0, 0, self.order.stage == Some(SWITCHES));
         for Gathered { lps, group, is_kept } in &mut groups.list {
-            let is_first_stage = self.order.stage == Some(SWITCHES);
             while turns.turns.get(next).is_some_and(|turn| turn.lp < lps.start) {
                 turns.turns.swap(left, next);
                 (left, next) = (left + 1, next + 1);
             }
+            let own = next..next + turns.turns[next..].partition_point(|turn| turn.lp < lps.end);
+            next = own.end;
             self.mark_stretch(CurrentEvent::installed(), LpId(self.block.start + lps.start));
-            for lp in if is_first_stage { lps.start..lps.start + 1 } else { lps.start + 1..lps.end } {
-                let own = turns.turns.get(next).filter(|turn| turn.lp == lp);
-                next += usize::from(own.is_some());
-                let is_quiet = own.is_none_or(|turn| turn.packets.is_empty() && turn.others.is_empty());
-                let state = &mut self.lps[lp as usize].process.state;
-                if is_quiet
-                    && !(is_first_stage || splits)
-                    && group.advance_quietly(self.call.model, lp - lps.start - 1, state, last)
-                {
-                    continue;
-                }
-                let turn = own.cloned().unwrap_or(LpTurn { lp, packets: 0..0, others: 0..0 });
+            if is_first_stage {
+                let turn = turns.turns[own].first().cloned().unwrap_or(LpTurn::idle(lps.start));
                 self.take_turn(advancer, Some((&mut **group, lps.start)), turn, turns, splits)?;
-            }
-            if !is_first_stage {
-                let counters = &mut self.lps[lps.start as usize].process.counters;
-                let switch = LpId(self.block.start + lps.start);
-                let model = self.call.model;
+            } else {
                 let pays =
-                    group.finish(model, &mut kernel::context(&mut self.call, switch, Key::ZERO, counters));
-                *is_kept = if splits { !self.is_drawn(lps.end) } else { pays };
+                    self.advance_endpoints(advancer, (&mut **group, lps.start), (turns, own), splits)?;
+                *is_kept = pays && !(splits && self.is_drawn(lps.end));
             }
         }
         turns.turns.drain(left..next);
         Ok(())
+    }
+
+    /// Those of a `group` have their `own` span of the turns. Says whether the group is worth keeping.
+    #[inline(always)]
+    fn advance_endpoints(
+        &mut self,
+        advancer: &mut impl Advance<M>,
+        (group, switch): (&mut (dyn Group<M> + 'static), u32),
+        (turns, mut own): (&mut Turns, Range<usize>),
+        splits: bool,
+    ) -> Result<bool, Impossible> {
+        let (model, first, last) = (self.call.model, switch + 1, self.limit.time() - Time(1));
+        let busy = turns.turns[own.clone()]
+            .iter()
+            .filter(|turn| !(turn.packets.is_empty() && turn.others.is_empty()));
+        busy.for_each(|turn| group.exclude(turn.lp - first));
+        let (lp, key) = (LpId(self.block.start + first), Key::at(self.order.base));
+        self.call.effects.is_advancing = true;
+        let counters = &mut self.lps[first as usize].process.counters;
+        group.advance_together(model, last, &mut kernel::context(&mut self.call, lp, key, counters))?;
+        self.call.effects.is_advancing = false;
+        if self.call.effects.quantum.needs_attention {
+            self.attend_to_advance(lp)?;
+        }
+        let mut next = 0;
+        while let Some(nth) = group.next_left(next) {
+            own.start += turns.turns[own.clone()].iter().take_while(|turn| turn.lp < first + nth).count();
+            let turn = turns.turns[own.clone()].first().filter(|turn| turn.lp == first + nth).cloned();
+            self.take_turn(
+                advancer,
+                Some((group, switch)),
+                turn.unwrap_or(LpTurn::idle(first + nth)),
+                turns,
+                splits,
+            )?;
+            next = nth + 1;
+        }
+        let counters = &mut self.lps[first as usize].process.counters;
+        Ok(group.finish(model, &mut kernel::context(&mut self.call, lp, key, counters)))
     }
 
     /// Gives a switch its `turn` in a new group, if the model makes one. Says whether it has.
@@ -70,7 +98,9 @@ impl<M: Model> Run<'_, M> {
         let (lp, stubs) = (LpId(self.block.start + turn.lp), &mut turns.stubs[turn.packets.clone()]);
         let packets = &kernel::packets((self.arrivals, self.order.base), stubs, None);
         let state = &mut self.lps[turn.lp as usize].process.state;
-        let Some(group) = advancer.gather((lp, state), packets, splits) else { return Ok(false) };
+        let Some(group) = advancer.gather((lp, state), packets, (self.order.base, splits)) else {
+            return Ok(false);
+        };
         std::hint::cold_path();
         let lps = turn.lp..turn.lp + 1 + group.endpoints();
         if lps.end as usize > self.lps.len() || !packets.iter().all(|(.., header)| group.admits(header)) {

@@ -1,25 +1,32 @@
-//! A connection's steps in a [lane](crate::nic::lane). Each is what its general step comes to there.
+//! A connection's steps in a [lane](crate::nic::lanes). Each is what its general step comes to there.
 
-use warpsim_model::{Header, Portable, Random, Time};
-
-use super::{Connection, NicContext, Recovery, WaitsFor};
+use warpsim_model::{Header, Impossible, Portable, Random, Time};
+use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
 use warpsim_net_design::congestion::Ack;
 use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
-/// What a lane keeps of a connection that it sends on.
+use super::{Connection, NicContext, Recovery, WaitsFor};
+
+/// What a lane has sent on a connection.
 #[derive(Default, Portable)]
+#[repr(C)]
 pub struct Sending {
     /// What its packets have in common.
     template: Header,
-    /// The number of its next packet, and of the first that may not be [routine](Connection::routine_packets).
-    pub next: u32,
-    pub end: u32,
-    /// How far a packet's sequence number is ahead of its number.
+    /// When the last began to leave.
+    pub last: Time,
+    /// The numbers of its first packet and of its next, and how far sequence numbers are ahead of those.
+    first: u32,
+    next: u32,
     offset: u32,
-    /// Whether the link is the connection's.
-    has_turn: bool,
+}
+
+impl Sending {
+    pub fn sent(&self) -> u32 {
+        self.next - self.first
+    }
 }
 
 impl Connection {
@@ -35,15 +42,19 @@ impl Connection {
     }
 
     #[inline(always)]
-    pub fn sending(&self, has_turn: bool, nic: NicContext, network: &Network) -> Sending {
-        let (mut frame, next) =
-            (Frame::new(Kind::Data, [nic.me, self.destination], 0, 0), self.progress.next);
+    pub fn sending(&self, me: EndpointId, network: &Network) -> Sending {
+        let (mut frame, next) = (Frame::new(Kind::Data, [me, self.destination], 0, 0), self.progress.next);
         frame.set_data(self.class, network.transport.mtu, Time::ZERO);
-        let end = next + if has_turn { self.routine_packets() } else { 0 };
-        Sending { template: frame.narrow(), next, end, offset: self.queue.sequence_offset(), has_turn }
+        Sending {
+            template: frame.narrow(),
+            last: Time::ZERO,
+            first: next,
+            next,
+            offset: self.queue.sequence_offset(),
+        }
     }
 
-    /// [Sends](Self::send_routine) its next packet, which is before the [end](Sending::end).
+    /// [Sends](Self::send_routine) its next packet, which is routine.
     #[inline(always)]
     pub fn send_in_lane(
         &mut self,
@@ -61,51 +72,61 @@ impl Connection {
         Frame::stamp(lane.next.wrapping_add(lane.offset), self.first_entropy.wrapping_add(entropy), now)(
             &mut header,
         );
-        lane.next += 1;
+        (lane.next, lane.last) = (lane.next + 1, now);
         header
     }
 
-    /// Catches up with the packets that have been sent so, of which the `last` left at that time.
+    /// Catches up with the packets that have been sent so.
     #[inline(always)]
-    pub fn catch_up(&mut self, lane: &Sending, last: Time) {
+    pub fn catch_up(&mut self, lane: &Sending) {
         let count = lane.next - self.progress.next;
         if count > 0 {
             (self.progress.next, self.progress.unsent) = (lane.next, lane.next);
-            self.note_routine(u64::from(count) * u64::from(self.queue.full_bytes()), last);
+            self.note_routine(u64::from(count) * u64::from(self.queue.full_bytes()), lane.last);
         }
     }
 
-    /// Takes a [plain](Frame::is_plain_ack_for) acknowledgement if that is news, and of a packet of its first part that was sent once on
-    /// its present path. Says whether it has. It must have caught up.
+    /// Takes the [plain](Frame::is_plain_ack_for) acknowledgement of a packet that is of its first part, and is not the last of that.
     #[inline(always)]
-    pub fn take_plain_ack(&mut self, lane: &mut Sending, ack: &Frame, nic: NicContext) -> bool {
-        let (Recovery::Selective(board), progress) = (&mut self.recovery, &mut self.progress) else {
-            return false;
-        };
-        let Some(packet) = self.queue.inner_number_in_oldest(ack.sequence) else { return false };
+    pub fn take_plain_ack(
+        &mut self,
+        lane: &Sending,
+        ack: &Frame,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
+        self.catch_up(lane);
+        let (part, progress) = (self.queue.inner_of_oldest(), &mut self.progress);
+        let packet = part.start + (ack.sequence - part.first);
         let bytes = u64::from(ack.running_total().wrapping_sub(progress.arrived_bytes as u32));
+        // Nearly always it is news, and of a packet that was sent once on the present path.
+        let Recovery::Selective(board) = &mut self.recovery else { unreachable!("it is steady") };
         let is_news =
             (progress.unacknowledged..progress.unsent).contains(&packet) && bytes <= progress.in_flight();
-        if !is_news || ack.source() != self.destination {
-            return false;
-        }
-        let Some(sent) = board.first_copy_sent(packet, nic.now).filter(|&sent| sent >= self.profile_taken)
+        let Some(sent) =
+            board.first_copy_sent(packet, nic.now).filter(|&sent| is_news && sent >= self.profile_taken)
         else {
-            return false;
+            return self.take_other_ack(*ack, packet, nic, network);
         };
         board.acknowledge_before(packet + 1);
         (progress.unacknowledged, progress.arrived_bytes) = (packet + 1, progress.arrived_bytes + bytes);
         (self.round_trip, _) = (nic.now - sent, self.note_answer(ack, nic));
         let (round_trip, view) = (Some(self.round_trip), self.view(nic));
         self.echo(ack, false, round_trip, nic);
-        self.window = self.control(nic).on_ack(
-            &mut self.congestion.control,
-            Ack::new(bytes, false, round_trip),
-            &view,
-        );
-        if lane.has_turn {
-            lane.end = lane.next + self.routine_packets();
-        }
-        true
+        self.window =
+            self.control(nic).on_ack(&mut self.congestion.control, Ack::new(bytes, false, round_trip), &view);
+        Ok(())
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take_other_ack(
+        &mut self,
+        ack: Frame,
+        packet: u32,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
+        self.on_answer((&ack, Kind::Ack), packet, nic, network)
     }
 }

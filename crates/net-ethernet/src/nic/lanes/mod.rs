@@ -1,0 +1,343 @@
+//! For speed only: taking the NICs of a [group](crate::group) through the middle of one long message each way, with all in order.
+//! Nothing is then to be decided but when each frame leaves. Vectors do that, a [step] at a time, and tight loops make and take
+//! the [frames].
+//!
+//! A lane is *loaded* once it has found out what its NIC may do with no other decision. It then has that NIC's sending connection,
+//! and all else that changes with each packet. At anything else it stops and is unloaded, the NIC takes the rest of the quantum,
+//! and it is loaded again.
+
+mod frames;
+mod step;
+
+use std::ops::Range;
+
+use warpsim_model::{
+    Distribution, Impossible, Inlet, Link, LpId, Output, Packets, Portable, Random, Statistics, Time, Until,
+};
+use warpsim_net_base::ids::EndpointId;
+use warpsim_net_design::Network;
+use warpsim_net_design::nic::NicDesign;
+use warpsim_net_design::wire::frame::Frame;
+use warpsim_net_figures::totals::Tally;
+
+use self::frames::Steps;
+use self::step::Chunk;
+use super::connection::{Connection, Sending};
+use super::counter::Summing;
+use super::endpoint::Endpoint;
+use super::handle::Handle;
+use super::incoming::Expectation;
+use super::table::Listed;
+use crate::group::Shared;
+use crate::group::rows::{ACKS, DATA, NEVER, Ticket};
+use crate::group::vector::{self, WIDTH};
+use crate::model::Context;
+use crate::wake_up::wake_at;
+
+/// A lane's link is booked no more than so many steps ahead when it is loaded, and one more later, since it receives no faster
+/// than it could send.
+const STEPS_AHEAD: u64 = 2;
+/// No ticket has this source.
+const NOBODY: i32 = Ticket::UNUSUAL - 1;
+
+/// A NIC, its place in its group, and what it shares with the others.
+type Member<'a> = (&'a mut Endpoint, usize, &'a mut Shared);
+
+#[derive(Portable)]
+pub struct Lanes {
+    /// Both are filled up to whole banks.
+    lanes: Vec<Lane>,
+    chunks: Vec<Chunk>,
+    /// Those of the quantum in hand, or of the last.
+    times: Range<Time>,
+    counter: Summing,
+    /// Of the packets that they have delivered.
+    latencies: Distribution,
+}
+
+/// The part of a lane that vectors don't see.
+#[derive(Portable)]
+#[repr(C, align(64))]
+struct Lane {
+    sending: Sending,
+    random: Random,
+    /// Its port at the switch, and its own.
+    uplink: Inlet,
+    inlet: Inlet,
+    me: EndpointId,
+    input: u16,
+    /// That of the latest packet that it has received.
+    entropy: u16,
+    /// The NICs of the group whose rows take its data, and its acknowledgements.
+    targets: [Option<u16>; 2],
+    is_loaded: bool,
+    /// Whether its connection has packets to send, and whether the latencies of those that it receives count.
+    has_turn: bool,
+    is_measured: bool,
+    link: Link,
+    acks_sent: u32,
+    expectation: Expectation,
+    outgoing: Handle,
+    incoming: Option<Handle>,
+    connection: Option<Connection>,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        let nowhere = Inlet::new(LpId(0), 0);
+        Self {
+            sending: Sending::default(),
+            random: Random::new(0, 0),
+            uplink: nowhere,
+            inlet: nowhere,
+            me: EndpointId(0),
+            input: 0,
+            entropy: 0,
+            targets: [None; 2],
+            is_loaded: false,
+            has_turn: false,
+            is_measured: false,
+            link: Link::default(),
+            acks_sent: 0,
+            expectation: Expectation::default(),
+            outgoing: Handle::default(),
+            incoming: None,
+            connection: None,
+        }
+    }
+}
+
+impl Lanes {
+    pub fn new(nics: usize, now: Time) -> Self {
+        let count = nics.next_multiple_of(u64::BITS as usize);
+        let (lanes, chunks) =
+            (Vec::from_iter((0..count).map(|_| Lane::default())), vec![Chunk::default(); count / WIDTH]);
+        Self {
+            lanes,
+            chunks,
+            times: now..now,
+            counter: Summing::default(),
+            latencies: Distribution::default(),
+        }
+    }
+
+    #[inline]
+    pub fn stop(&mut self, nth: usize) {
+        self.chunks[nth / WIDTH].until[nth % WIDTH] = 0;
+    }
+
+    /// Takes all that are loaded through a quantum, or until they stop.
+    #[inline(never)]
+    pub fn advance(
+        &mut self,
+        group: &mut Shared,
+        through: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.times = self.times.end..through + Time(1);
+        let is_plain = group.is_plain;
+        vector::run(&mut Steps { lanes: self, group, network, cx }, is_plain)
+    }
+
+    /// The first that has stopped, from some place on.
+    #[inline]
+    pub fn next_stopped(&self, first: usize, group: &Shared) -> Option<usize> {
+        let stopped =
+            |chunk: &Chunk| chunk.until.iter().rfold(0_u32, |bits, &until| bits << 1 | u32::from(until == 0));
+        let mut words = self.chunks.iter().map(stopped).enumerate().skip(first / WIDTH);
+        let nth = words.find_map(|(number, bits)| {
+            let bits = bits & u32::MAX << first.saturating_sub(number * WIDTH);
+            (bits != 0).then(|| number * WIDTH + bits.trailing_zeros() as usize)
+        });
+        nth.filter(|&nth| nth < group.classes.len())
+    }
+
+    /// Has a NIC take some `frames` and those in its rows, and do all that is due.
+    #[inline(never)]
+    pub fn advance_generally(
+        &mut self,
+        (nic, nth, group): Member,
+        frames: &mut Packets,
+        until: Until,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.unload((nic, nth, group), network);
+        frames.sort();
+        let (alarm, clock) = (nic.sender.timers.alarm(), group.clock);
+        let (last, inlet) = (clock.read(until.last_packet(cx.me(), 0)), Inlet::new(cx.me(), 0));
+        let (mut step, last_step) = (clock.step_of(clock.read(self.times.start)), clock.step_of(last.max(0)));
+        while !cx.is_interrupted() {
+            let (kind, at) = loop {
+                let [packet, ack] = group.at_nics.each_mut().map(|rows| rows.of(step, nth).time_of(nth));
+                if packet.min(ack) != NEVER || step >= last_step {
+                    break if packet < ack { (DATA, packet) } else { (ACKS, ack) };
+                }
+                step += 1;
+            };
+            let own = if at <= last { clock.time(at) } else { Time::MAX };
+            let (comes, [links, timers]) = (own.min(frames.peek_time().unwrap_or(Time::MAX)), nic.due());
+            if links.min(timers) <= comes.min(until.through) {
+                cx.set_time(links.min(timers));
+                nic.work(&mut self.counter, network, cx)?;
+            } else if comes < Time::MAX {
+                let header = if comes == own {
+                    let header = group.store.take(group.at_nics[kind].of(step, nth).take(nth).1).onward();
+                    group.kept.add(1, inlet.fingerprint(own, &header));
+                    group.kept.last = group.kept.last.max(own);
+                    header
+                } else {
+                    *frames.next().expect("it has just been looked at").2
+                };
+                cx.set_time(comes);
+                nic.on_frame(&Frame::read(0, &header), &mut self.counter, network, cx)?;
+            } else {
+                if until.through + Time(1) == self.times.end {
+                    self.load((nic, nth, group), network);
+                }
+                break;
+            }
+            group.payoff.general_steps += 1;
+        }
+        // The run must know of some event that is far ahead, or it would take the next ones one by one.
+        if nic.sender.timers.alarm() != alarm {
+            cx.set_time(until.through);
+            wake_at(nic.sender.timers.alarm(), cx);
+        }
+        Ok(())
+    }
+
+    /// For a NIC that has been through the quantum.
+    #[inline(always)]
+    fn load(&mut self, (Endpoint { sender, receiver, .. }, nth, group): Member, network: &Network) {
+        let (port, flows, now, design) =
+            (&sender.ports[0], sender.ready.flows, self.times.end, network.nic());
+        let (clock, window, step) = (group.clock, network.recording.window, port.usual(network).full.length);
+        let is_plain = flows <= 1 && port.is_plain() && port.link == group.link && port.control_run < 1 << 30;
+        if !is_plain || port.free_at > now + step * STEPS_AHEAD {
+            return;
+        }
+        let mut until = sender
+            .timers
+            .alarm()
+            .min(window.edge(port.edges_passed).saturating_sub(step * (STEPS_AHEAD + 1)));
+        let target = |peer: EndpointId, class: Option<u8>| {
+            let (leaf, place) = network.placement.home(peer);
+            let taken = (leaf == group.router).then(|| group.classes[place as usize])??;
+            class.is_none_or(|class| class == taken).then_some(place as u16)
+        };
+        let (lane, chunk, place) = (&mut self.lanes[nth], &mut self.chunks[nth / WIDTH], nth % WIDTH);
+        let (state, turn) = (&mut chunk.state, sender.ready.only());
+        (chunk.peer[place], chunk.source[place], state.allowed[place]) = (NOBODY, NOBODY, 0);
+        (lane.incoming, lane.has_turn) = (None, turn.is_some());
+        if let Some(handle) = turn.or(sender.connections.recent())
+            && let Some(connection) = sender.connections.peek(handle)
+            && let Some(steady_until) = connection.steady_until(network)
+        {
+            let answerable = connection.queue.inner_of_oldest();
+            (chunk.peer[place], chunk.first_answered[place]) =
+                (connection.peer().0 as i32, answerable.first as i32);
+            chunk.answerable[place] = answerable.packets.min(1 << 30) as i32;
+            if lane.has_turn {
+                state.allowed[place] = connection.routine_packets().min(1 << 30) as i32;
+                lane.targets[DATA] = target(connection.peer(), Some(connection.class));
+            }
+            (lane.sending, lane.outgoing, until) =
+                (connection.sending(sender.id, network), handle, until.min(steady_until));
+            sender.connections.exchange(handle, &mut lane.connection);
+        }
+        if let Some(handle) = receiver.connections.recent()
+            && let Some(connection) = receiver.connections.peek(handle)
+            && let Some(expectation) = connection.expectation()
+        {
+            (chunk.source[place], state.expected[place]) =
+                (connection.peer().0 as i32, expectation.sequence as i32);
+            state.countdown[place] = packets_until_ack(expectation.unacknowledged, design);
+            (lane.incoming, lane.expectation, lane.targets[ACKS]) =
+                (Some(handle), expectation, target(connection.peer(), None));
+            lane.is_measured = connection.is_measured && window.from() <= now;
+            until = if now < window.from() { until.min(window.from()) } else { until };
+        }
+        (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
+        (state.control_run[place], chunk.until[place]) = (port.control_run as i32, clock.read(until).max(1));
+        chunk.longest_run[place] = if flows > 0 { design.control_weight.min(1 << 30) as i32 } else { NEVER };
+        (lane.is_loaded, lane.me, lane.random, lane.acks_sent) = (true, sender.id, sender.random, 0);
+        (lane.link, lane.input) = (port.peer, port.peer_port.0);
+        lane.uplink = Inlet::new(group.switch, lane.input);
+        lane.inlet = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
+    }
+
+    /// Brings a NIC up to date.
+    #[inline(never)]
+    pub fn unload(
+        &mut self,
+        (Endpoint { sender, receiver, host, .. }, nth, group): Member,
+        network: &Network,
+    ) {
+        let (lane, chunk, place, clock) =
+            (&mut self.lanes[nth], &mut self.chunks[nth / WIDTH], nth % WIDTH, group.clock);
+        chunk.until[place] = 0;
+        if !std::mem::take(&mut lane.is_loaded) {
+            return;
+        }
+        let (port, state, design) = (&mut sender.ports[0], &chunk.state, network.nic());
+        let (usual, mut packets) = (port.usual(network), 0);
+        if let Some(connection) = &mut lane.connection {
+            connection.catch_up(&lane.sending);
+            packets = lane.sending.sent();
+            if packets > 0 {
+                port.note_data(usual.full.bytes, connection.class);
+                port.data_gone_at = lane.sending.last + usual.full.length;
+            }
+            sender.connections.exchange(lane.outgoing, &mut lane.connection);
+        }
+        (sender.random, port.control_run) = (lane.random, state.control_run[place] as u32);
+        if state.wake_at[place] != NEVER {
+            sender.wake_at = clock.time(state.wake_at[place]);
+        }
+        if packets + lane.acks_sent > 0 {
+            port.free_at = clock.time(state.free_at[place]);
+            port.bytes_sent += u64::from(packets) * u64::from(usual.full.bytes)
+                + u64::from(lane.acks_sent) * u64::from(usual.ack.bytes);
+        }
+        let count = (state.expected[place] as u32).wrapping_sub(lane.expectation.sequence);
+        if let Some(connection) =
+            lane.incoming.filter(|_| count > 0).and_then(|it| receiver.connections.get(it))
+        {
+            let held = if lane.acks_sent > 0 {
+                (packets_until_ack(0, design) - state.countdown[place]) as u32
+            } else {
+                count
+            };
+            let times = [state.first_held[place], state.latest[place]].map(|time| clock.time(time));
+            connection.receive_expected([count, held], (times, lane.entropy), design);
+            host.bytes_received += u64::from(count) * u64::from(network.transport.mtu);
+        }
+    }
+
+    /// Unloads a NIC, and sends it the frames that have left the switch.
+    pub fn give_back(&mut self, (nic, nth, group): Member, network: &Network, cx: &mut Context) {
+        self.unload((nic, nth, group), network);
+        let me = cx.link_to(cx.me());
+        for (at, id) in group.at_nics.iter_mut().flat_map(|rows| rows.drain(nth)) {
+            cx.send_packet(me, 0, group.clock.time(at) - cx.now(), &group.store.take(id).onward(), |_| {});
+        }
+    }
+
+    /// After a quantum, whose end it returns.
+    pub fn finish(&mut self, cx: &mut Context) -> Time {
+        self.counter.flush(cx);
+        self.times.end
+    }
+
+    pub fn end(&mut self, output: &mut Output<Tally>) {
+        output.statistics.packet_latency.merge(std::mem::take(&mut self.latencies));
+    }
+}
+
+/// How many full packets it takes to draw an acknowledgement, if so many bytes are `unacknowledged`.
+#[inline(always)]
+fn packets_until_ack(unacknowledged: u32, design: &NicDesign) -> i32 {
+    design.ack_every.saturating_sub(unacknowledged).div_ceil(design.full_bytes).max(1) as i32
+}
