@@ -166,7 +166,7 @@ pub use tie_order::TieOrder;
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;
 pub use wires::advance::Advance;
-pub use wires::group::{Group, Inlet, Kept, Until};
+pub use wires::group::{Group, Inlet, Kept, Payload, Until};
 pub use wires::lanes::Lanes;
 pub use wires::outlet::Outlet;
 pub use wires::packets::{Packet, Packets};

@@ -45,12 +45,13 @@ impl<M: Model> Groups<M> {
 
     /// Gives up those whose switches are about to get what they can't take. The block's LPs begin at `first`.
     fn note_strangers(&mut self, due: &Contents<M::Event>, first: u32) {
-        let events = due.events.iter().filter(|event| !event.key.is_wake_up()).map(|event| (event.to, None));
-        let packets = due.arrivals.iter().map(|arrival| (arrival.address().to(), Some(&arrival.header)));
-        for (to, header) in events.chain(packets) {
+        let Some(any) = self.list.first() else { return };
+        let packets =
+            due.arrivals.iter().filter(|it| !any.group.admits(&it.header)).map(|it| it.address().to());
+        let events = due.events.iter().filter(|event| !event.key.is_wake_up()).map(|event| event.to);
+        for to in Vec::from_iter(events.chain(packets)) {
             if let Ok(nth) = self.list.binary_search_by_key(&(to.0 - first), |it| it.lps.start) {
-                let Gathered { group, is_kept, .. } = &mut self.list[nth];
-                *is_kept &= header.is_some_and(|header| group.admits(header));
+                self.list[nth].is_kept = false;
             }
         }
     }

@@ -14,6 +14,11 @@ fn shift_of(value: u64) -> u32 {
     (value | 1 << PRECISION).ilog2() - PRECISION
 }
 
+#[inline(always)]
+fn bin_of(value: u64) -> usize {
+    ((shift_of(value) as usize) << PRECISION) + (value >> shift_of(value)) as usize
+}
+
 /// The values of some quantity, such as a latency. Its total is their [`Histogram`].
 #[derive(Default, Serialize, Deserialize, Portable)]
 pub struct Distribution(Histogram);
@@ -23,6 +28,21 @@ impl Distribution {
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
         self.0.record(value);
+    }
+
+    /// Counts some `values`, which is quicker.
+    #[inline(always)]
+    pub fn record_all(&mut self, values: &[u32]) {
+        let add = |(least, most, sum): (u32, u32, u64), &it: &u32| {
+            (least.min(it), most.max(it), sum + u64::from(it))
+        };
+        let ((least, most, sum), all) = (values.iter().fold((u32::MAX, 0, 0), add), &mut self.0);
+        if all.count == 0 || u64::from(least) < all.min || u64::from(most) > all.max {
+            return values.iter().for_each(|&value| all.record(value.into()));
+        }
+        let bins = &mut all.bins[..];
+        values.iter().for_each(|&value| bins[bin_of(value.into())] += 1);
+        (all.count, all.sum) = (all.count + values.len() as u64, all.sum + u128::from(sum));
     }
 }
 
@@ -54,8 +74,7 @@ impl Histogram {
     /// Counts one value.
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
-        let shift = shift_of(value);
-        let bin = ((shift as usize) << PRECISION) + (value >> shift) as usize;
+        let bin = bin_of(value);
         match self.bins.get_mut(bin) {
             Some(bin) if self.min <= value && value <= self.max => *bin += 1,
             _ => self.record_extreme(value, bin),

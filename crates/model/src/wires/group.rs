@@ -13,7 +13,8 @@ pub trait Group<M: Model>: Portable + Send {
     /// How many LPs it has after its switch.
     fn endpoints(&self) -> u32;
 
-    /// Whether its switch can be sent this packet. It is ended before any other, and before an event that is no packet.
+    /// Whether the switch of any group can be sent this packet. A group is ended before its switch gets any other, or an event
+    /// that is no packet.
     fn admits(&self, header: &Header) -> bool;
 
     /// As [`Advance::advance`](crate::Advance::advance), for any of its LPs. The `packets` are those that it has not kept.
@@ -83,6 +84,18 @@ impl Until {
     }
 }
 
+/// All of a packet's header in one word, as the digest takes it.
+#[derive(Clone, Copy, Portable)]
+pub struct Payload(u64);
+
+impl Payload {
+    /// That of a `header`.
+    #[inline(always)]
+    pub fn of(header: &Header) -> Self {
+        Self(Arrival::payload(header))
+    }
+}
+
 /// One port of one LP.
 #[derive(Clone, Copy, Portable)]
 pub struct Inlet(u64);
@@ -96,9 +109,9 @@ impl Inlet {
 
     /// What a packet that comes to it at some `time` adds to the [digest](Kept::digest).
     #[inline(always)]
-    pub fn fingerprint(self, time: Time, header: &Header) -> u128 {
+    pub fn fingerprint(self, time: Time, Payload(payload): Payload) -> u128 {
         let address: Address = zerocopy::transmute!(self.0);
-        let [first, second] = address.at(time).factors(time, Arrival::payload(header));
+        let [first, second] = address.at(time).factors(time, payload);
         u128::from(first) * u128::from(second)
     }
 

@@ -261,19 +261,6 @@ impl Frame {
             && self.payload() == full
     }
 
-    /// What makes a copy of a routine packet's header into that of the one with a `sequence` number.
-    #[inline(always)]
-    pub fn stamp(sequence: u32, entropy: u16, sent: Time) -> impl FnOnce(&mut Header) {
-        move |header| {
-            let mut write = |offset: usize, bytes: &[u8]| {
-                header.as_mut_bytes()[offset..][..bytes.len()].copy_from_slice(bytes)
-            };
-            write(offset_of!(Self, time_or_map), sent.0.as_bytes());
-            write(offset_of!(Self, sequence), sequence.as_bytes());
-            write(offset_of!(Self, entropy), entropy.as_bytes());
-        }
-    }
-
     /// The *plain* acknowledgement of a routine packet: all up to that have come, and no other, with so many `bytes` in all.
     #[inline(always)]
     pub fn plain_ack(&self, bytes: u32) -> Self {
@@ -435,6 +422,41 @@ impl Frame {
         frame.begin(packet.leg, packet.waypoint());
         frame.set(Flag::Marked, packet.is_marked());
         frame
+    }
+}
+
+/// What the [routine](Frame::is_routine) packets of one connection have in common.
+#[derive(Clone, Copy, Default, Portable)]
+pub struct Template {
+    /// The first two words of a frame.
+    ends: u64,
+    payload: u16,
+}
+
+impl Template {
+    #[inline(always)]
+    pub fn new(ends: [EndpointId; 2], class: u8, payload: u32) -> Self {
+        let mut frame = Frame::new(Kind::Data, ends, 0, 0);
+        frame.set_data(class, payload, Time::ZERO);
+        Self {
+            ends: zerocopy::transmute!([frame.source_and_kind, frame.destination_and_flags]),
+            payload: frame.payload_or_offset,
+        }
+    }
+
+    #[inline(always)]
+    pub fn frame(self, sequence: u32, entropy: u16, Time(time_or_map): Time) -> Frame {
+        let ([source_and_kind, destination_and_flags], payload_or_offset) =
+            (zerocopy::transmute!(self.ends), self.payload);
+        Frame {
+            source_and_kind,
+            destination_and_flags,
+            time_or_map,
+            sequence,
+            entropy,
+            payload_or_offset,
+            ..Frame::new_zeroed()
+        }
     }
 }
 

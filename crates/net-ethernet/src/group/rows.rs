@@ -3,9 +3,9 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Header, Portable, Time};
+use warpsim_model::{Header, Payload, Portable, Time};
 use warpsim_net_design::wire::frame::Frame;
-use warpsim_net_topology::layout::divisor::Divisor;
+use warpsim_net_topology::divisor::Divisor;
 
 use super::vector::{Column, Vector, WIDTH};
 
@@ -180,10 +180,32 @@ impl Rows {
             .expect("it has more rows")
     }
 
+    /// For frames that have so long a `flight`.
+    #[inline(always)]
+    pub fn posting(&mut self, flight: Time, clock: Clock) -> Posting<'_> {
+        Posting { clock, flight: flight.0 as i32, rows: self }
+    }
+
     /// Takes out all of a NIC's frames, in no order.
     pub fn drain(&mut self, nth: usize) -> impl Iterator<Item = (i32, i32)> {
         let tickets = self.tickets[nth / WIDTH..].iter_mut().step_by(self.chunks);
         tickets.map(move |tickets| tickets.take(nth)).filter(|&(at, _)| at != NEVER)
+    }
+}
+
+/// Finds the rows of frames that are sent.
+pub struct Posting<'a> {
+    pub clock: Clock,
+    flight: i32,
+    rows: &'a mut Rows,
+}
+
+impl Posting<'_> {
+    /// When a frame comes that begins to leave at `start`, and the row of that time.
+    #[inline(always)]
+    pub fn row_for(&mut self, start: i32) -> (i32, &mut [Tickets]) {
+        let at = start + self.flight;
+        (at, self.rows.row(self.clock.step_of(at)))
     }
 }
 
@@ -192,12 +214,19 @@ impl Rows {
 #[repr(C, align(8))]
 pub struct Stored {
     pub header: Header,
+    /// That of its header as it comes to its NIC.
+    pub onward_payload: Payload,
     pub input: u16,
     /// While this place is free: the next that is.
     next: u32,
 }
 
 impl Stored {
+    #[inline(always)]
+    pub fn new(header: Header, input: u16) -> Self {
+        Self { header, onward_payload: Payload::of(&onward(header)), input, next: 0 }
+    }
+
     #[inline(always)]
     pub fn frame(&self) -> Frame {
         Frame::read(self.input, &self.header)
@@ -206,10 +235,14 @@ impl Stored {
     /// Its header as it comes to its NIC.
     #[inline(always)]
     pub fn onward(&self) -> Header {
-        let mut header = self.header;
-        Frame::through_switch(&self.header, false)(&mut header);
-        header
+        onward(self.header)
     }
+}
+
+#[inline(always)]
+fn onward(mut header: Header) -> Header {
+    Frame::through_switch(&header, false)(&mut header);
+    header
 }
 
 /// A frame stays in one place here, while its ticket goes from row to row.
@@ -221,20 +254,21 @@ pub struct Store {
 
 impl Store {
     #[inline(always)]
-    pub fn put(&mut self, header: Header, input: u16) -> i32 {
+    pub fn put(&mut self, Stored { header, onward_payload, input, .. }: Stored) -> i32 {
         let id = self.free;
-        match self.frames.get_mut(id as usize) {
-            Some(place) => (self.free, place.header, place.input) = (place.next, header, input),
-            None => self.extend(&Stored { header, input, next: 0 }),
+        if id as usize >= self.frames.len() {
+            self.extend();
         }
+        let place = &mut self.frames[id as usize];
+        (self.free, place.header, place.onward_payload, place.input) =
+            (place.next, header, onward_payload, input);
         id as i32
     }
 
     #[cold]
     #[inline(never)]
-    fn extend(&mut self, frame: &Stored) {
-        self.frames.push(*frame);
-        self.free += 1;
+    fn extend(&mut self) {
+        self.frames.push(Stored { next: self.free + 1, ..Stored::new(Header::default(), 0) });
     }
 
     #[inline(always)]

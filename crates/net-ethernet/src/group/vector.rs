@@ -206,7 +206,14 @@ mod avx2 {
         #[inline(always)]
         fn select(self, first: Self, second: Self) -> Self {
             // SAFETY: the processor has AVX2.
-            Self(unsafe { _mm256_blendv_epi8(second.0, first.0, self.0) })
+            Self(unsafe {
+                let (first, second, mask) = (
+                    _mm256_castsi256_ps(first.0),
+                    _mm256_castsi256_ps(second.0),
+                    _mm256_castsi256_ps(self.0),
+                );
+                _mm256_castps_si256(_mm256_blendv_ps(second, first, mask))
+            })
         }
 
         #[inline(always)]

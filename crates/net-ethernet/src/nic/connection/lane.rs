@@ -1,20 +1,21 @@
 //! A connection's steps in a [lane](crate::nic::lanes). Each is what its general step comes to there.
 
-use warpsim_model::{Header, Impossible, Portable, Random, Time};
+use warpsim_model::{Impossible, Portable, Random, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
 use warpsim_net_design::congestion::Ack;
 use warpsim_net_design::nic::NicDesign;
-use warpsim_net_design::wire::frame::{Frame, Kind};
+use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 
 use super::{Connection, NicContext, Recovery, WaitsFor};
+use crate::group::rows::Stored;
 
 /// What a lane has sent on a connection.
 #[derive(Default, Portable)]
 #[repr(C)]
 pub struct Sending {
     /// What its packets have in common.
-    template: Header,
+    template: Template,
     /// When the last began to leave.
     pub last: Time,
     /// The numbers of its first packet and of its next, and how far sequence numbers are ahead of those.
@@ -43,15 +44,9 @@ impl Connection {
 
     #[inline(always)]
     pub fn sending(&self, me: EndpointId, network: &Network) -> Sending {
-        let (mut frame, next) = (Frame::new(Kind::Data, [me, self.destination], 0, 0), self.progress.next);
-        frame.set_data(self.class, network.transport.mtu, Time::ZERO);
-        Sending {
-            template: frame.narrow(),
-            last: Time::ZERO,
-            first: next,
-            next,
-            offset: self.queue.sequence_offset(),
-        }
+        let (next, offset) = (self.progress.next, self.queue.sequence_offset());
+        let template = Template::new([me, self.destination], self.class, network.transport.mtu);
+        Sending { template, last: Time::ZERO, first: next, next, offset }
     }
 
     /// [Sends](Self::send_routine) its next packet, which is routine.
@@ -62,18 +57,15 @@ impl Connection {
         now: Time,
         random: &mut Random,
         design: &NicDesign,
-    ) -> Header {
+    ) -> Frame {
         if let Recovery::Selective(board) = &mut self.recovery {
             board.note_new(lane.next, now);
         }
         let rule = (&design.load_balancing, design.entropies);
         let entropy = self.congestion.entropies.next(rule, [now, self.congestion.frozen_until], random);
-        let mut header = lane.template;
-        Frame::stamp(lane.next.wrapping_add(lane.offset), self.first_entropy.wrapping_add(entropy), now)(
-            &mut header,
-        );
+        let sequence = lane.next.wrapping_add(lane.offset);
         (lane.next, lane.last) = (lane.next + 1, now);
-        header
+        lane.template.frame(sequence, self.first_entropy.wrapping_add(entropy), now)
     }
 
     /// Catches up with the packets that have been sent so.
@@ -91,11 +83,12 @@ impl Connection {
     pub fn take_plain_ack(
         &mut self,
         lane: &Sending,
-        ack: &Frame,
+        stored: &Stored,
         nic: NicContext,
         network: &Network,
     ) -> Result<(), Impossible> {
         self.catch_up(lane);
+        let ack = &Frame::read(0, &stored.header);
         let (part, progress) = (self.queue.inner_of_oldest(), &mut self.progress);
         let packet = part.start + (ack.sequence - part.first);
         let bytes = u64::from(ack.running_total().wrapping_sub(progress.arrived_bytes as u32));
@@ -106,7 +99,7 @@ impl Connection {
         let Some(sent) =
             board.first_copy_sent(packet, nic.now).filter(|&sent| is_news && sent >= self.profile_taken)
         else {
-            return self.take_other_ack(*ack, packet, nic, network);
+            return self.take_other_ack(stored, packet, nic, network);
         };
         board.acknowledge_before(packet + 1);
         (progress.unacknowledged, progress.arrived_bytes) = (packet + 1, progress.arrived_bytes + bytes);
@@ -122,11 +115,11 @@ impl Connection {
     #[inline(never)]
     fn take_other_ack(
         &mut self,
-        ack: Frame,
+        ack: &Stored,
         packet: u32,
         nic: NicContext,
         network: &Network,
     ) -> Result<(), Impossible> {
-        self.on_answer((&ack, Kind::Ack), packet, nic, network)
+        self.on_answer((&Frame::read(0, &ack.onward()), Kind::Ack), packet, nic, network)
     }
 }

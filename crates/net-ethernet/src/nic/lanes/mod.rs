@@ -20,8 +20,8 @@ use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_figures::totals::Tally;
 
-use self::frames::Steps;
-use self::step::Chunk;
+use self::frames::{Outgoing, Steps};
+use self::step::{BANK, Chunk};
 use super::connection::{Connection, Sending};
 use super::counter::Summing;
 use super::endpoint::Endpoint;
@@ -37,6 +37,8 @@ use crate::wake_up::wake_at;
 /// A lane's link is booked no more than so many steps ahead when it is loaded, and one more later, since it receives no faster
 /// than it could send.
 const STEPS_AHEAD: u64 = 2;
+/// No row has room for such a NIC.
+const ELSEWHERE: u16 = u16::MAX;
 /// No ticket has this source.
 const NOBODY: i32 = Ticket::UNUSUAL - 1;
 
@@ -53,6 +55,7 @@ pub struct Lanes {
     counter: Summing,
     /// Of the packets that they have delivered.
     latencies: Distribution,
+    outbox: Vec<Outgoing>,
 }
 
 /// The part of a lane that vectors don't see.
@@ -68,8 +71,8 @@ struct Lane {
     input: u16,
     /// That of the latest packet that it has received.
     entropy: u16,
-    /// The NICs of the group whose rows take its data, and its acknowledgements.
-    targets: [Option<u16>; 2],
+    /// The NICs of the group whose rows take its data, and its acknowledgements; or else [`ELSEWHERE`].
+    targets: [u16; 2],
     is_loaded: bool,
     /// Whether its connection has packets to send, and whether the latencies of those that it receives count.
     has_turn: bool,
@@ -93,7 +96,7 @@ impl Default for Lane {
             me: EndpointId(0),
             input: 0,
             entropy: 0,
-            targets: [None; 2],
+            targets: [ELSEWHERE; 2],
             is_loaded: false,
             has_turn: false,
             is_measured: false,
@@ -109,7 +112,7 @@ impl Default for Lane {
 
 impl Lanes {
     pub fn new(nics: usize, now: Time) -> Self {
-        let count = nics.next_multiple_of(u64::BITS as usize);
+        let count = nics.next_multiple_of(BANK);
         let (lanes, chunks) =
             (Vec::from_iter((0..count).map(|_| Lane::default())), vec![Chunk::default(); count / WIDTH]);
         Self {
@@ -118,6 +121,7 @@ impl Lanes {
             times: now..now,
             counter: Summing::default(),
             latencies: Distribution::default(),
+            outbox: Vec::new(),
         }
     }
 
@@ -167,31 +171,26 @@ impl Lanes {
         frames.sort();
         let (alarm, clock) = (nic.sender.timers.alarm(), group.clock);
         let (last, inlet) = (clock.read(until.last_packet(cx.me(), 0)), Inlet::new(cx.me(), 0));
-        let (mut step, last_step) = (clock.step_of(clock.read(self.times.start)), clock.step_of(last.max(0)));
+        let mut step = clock.step_of(clock.read(self.times.start));
+        let mut own = first_in_rows((nth, group), &mut step, last);
         while !cx.is_interrupted() {
-            let (kind, at) = loop {
-                let [packet, ack] = group.at_nics.each_mut().map(|rows| rows.of(step, nth).time_of(nth));
-                if packet.min(ack) != NEVER || step >= last_step {
-                    break if packet < ack { (DATA, packet) } else { (ACKS, ack) };
-                }
-                step += 1;
-            };
-            let own = if at <= last { clock.time(at) } else { Time::MAX };
-            let (comes, [links, timers]) = (own.min(frames.peek_time().unwrap_or(Time::MAX)), nic.due());
+            let (comes, [links, timers]) = (own.0.min(frames.peek_time().unwrap_or(Time::MAX)), nic.due());
             if links.min(timers) <= comes.min(until.through) {
                 cx.set_time(links.min(timers));
                 nic.work(&mut self.counter, network, cx)?;
             } else if comes < Time::MAX {
-                let header = if comes == own {
-                    let header = group.store.take(group.at_nics[kind].of(step, nth).take(nth).1).onward();
-                    group.kept.add(1, inlet.fingerprint(own, &header));
-                    group.kept.last = group.kept.last.max(own);
-                    header
+                let frame = if comes == own.0 {
+                    let stored = group.store.take(group.at_nics[own.1].of(step, nth).take(nth).1);
+                    group.kept.add(1, inlet.fingerprint(comes, stored.onward_payload));
+                    let frame = Frame::read(0, &stored.onward());
+                    (group.kept.last, own) =
+                        (group.kept.last.max(comes), first_in_rows((nth, group), &mut step, last));
+                    frame
                 } else {
-                    *frames.next().expect("it has just been looked at").2
+                    Frame::read(0, frames.next().expect("it has just been looked at").2)
                 };
                 cx.set_time(comes);
-                nic.on_frame(&Frame::read(0, &header), &mut self.counter, network, cx)?;
+                nic.on_frame(&frame, &mut self.counter, network, cx)?;
             } else {
                 if until.through + Time(1) == self.times.end {
                     self.load((nic, nth, group), network);
@@ -241,7 +240,7 @@ impl Lanes {
             chunk.answerable[place] = answerable.packets.min(1 << 30) as i32;
             if lane.has_turn {
                 state.allowed[place] = connection.routine_packets().min(1 << 30) as i32;
-                lane.targets[DATA] = target(connection.peer(), Some(connection.class));
+                lane.targets[DATA] = target(connection.peer(), Some(connection.class)).unwrap_or(ELSEWHERE);
             }
             (lane.sending, lane.outgoing, until) =
                 (connection.sending(sender.id, network), handle, until.min(steady_until));
@@ -255,7 +254,7 @@ impl Lanes {
                 (connection.peer().0 as i32, expectation.sequence as i32);
             state.countdown[place] = packets_until_ack(expectation.unacknowledged, design);
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
-                (Some(handle), expectation, target(connection.peer(), None));
+                (Some(handle), expectation, target(connection.peer(), None).unwrap_or(ELSEWHERE));
             lane.is_measured = connection.is_measured && window.from() <= now;
             until = if now < window.from() { until.min(window.from()) } else { until };
         }
@@ -333,6 +332,20 @@ impl Lanes {
 
     pub fn end(&mut self, output: &mut Output<Tally>) {
         output.statistics.packet_latency.merge(std::mem::take(&mut self.latencies));
+    }
+}
+
+/// When a NIC's next frame comes, if that is by the `last` time, and its kind. It moves the `step` on to its row.
+#[inline(always)]
+fn first_in_rows((nth, group): (usize, &mut Shared), step: &mut usize, last: i32) -> (Time, usize) {
+    loop {
+        let [packet, ack] = group.at_nics.each_mut().map(|rows| rows.of(*step, nth).time_of(nth));
+        if packet.min(ack) <= last {
+            return (group.clock.time(packet.min(ack)), if packet < ack { DATA } else { ACKS });
+        } else if (*step as i32 + 1) * group.clock.step_length() > last {
+            return (Time::MAX, DATA);
+        }
+        *step += 1;
     }
 }
 

@@ -3,8 +3,11 @@
 
 use warpsim_model::Portable;
 
-use crate::group::rows::{Step, Tickets};
-use crate::group::vector::{Column, Vector};
+use crate::group::rows::{ACKS, DATA, NEVER, Step, Tickets};
+use crate::group::vector::{Column, Vector, WIDTH};
+
+/// The lanes whose deeds fit in one word are a *bank*.
+pub const BANK: usize = u64::BITS as usize;
 
 /// What a step changes.
 #[derive(Clone, Copy, Default, Portable)]
@@ -40,8 +43,6 @@ pub struct Chunk {
     /// Those are for so many packets from this sequence number on.
     pub first_answered: Column,
     pub answerable: Column,
-    /// When the packet and the acknowledgement begin to leave that the last step has sent.
-    pub starts: [Column; 2],
 }
 
 /// What applies to all lanes.
@@ -63,14 +64,38 @@ pub struct Deeds {
     pub is_answered_first: u64,
 }
 
+/// By kind of frame and by lane: when the one that it sends in a step begins to leave; and when the one that it gets comes, and its id.
+#[repr(C, align(32))]
+pub struct Plan {
+    pub starts: [[i32; BANK]; 2],
+    pub arrivals: [[i32; BANK]; 2],
+    pub ids: [[i32; BANK]; 2],
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { starts: [[0; _]; _], arrivals: [[0; _]; _], ids: [[0; _]; _] }
+    }
+}
+
+impl Plan {
+    /// For the chunk that begins with the `first` lane.
+    #[inline(always)]
+    fn note<V: Vector>(&mut self, kind: usize, first: usize, [starts, arrivals, ids]: [V; 3]) {
+        self.starts[kind][first..][..WIDTH].copy_from_slice(&starts.column());
+        self.arrivals[kind][first..][..WIDTH].copy_from_slice(&arrivals.column());
+        self.ids[kind][first..][..WIDTH].copy_from_slice(&ids.column());
+    }
+}
+
 impl Chunk {
-    /// It leaves the frames that it takes in their rows. Its bits of the `deeds` begin at the `first`.
+    /// It is the chunk of its bank that has this `number`.
     #[inline(always)]
     pub fn step<V: Vector>(
         &mut self,
-        [packets, acks]: [&Tickets; 2],
+        [packets, acks]: [&mut Tickets; 2],
         (step, terms): (Step, &Terms),
-        (deeds, first): (&mut Deeds, usize),
+        (deeds, plan, number): (&mut Deeds, &mut Plan, usize),
     ) {
         self.before = self.state;
         let (it, zero, one, end) = (&mut self.state, V::all(0), V::all(1), V::all(step.end));
@@ -110,8 +135,12 @@ impl Chunk {
         it.countdown = acknowledges.select(per_ack, countdown + receives).column();
         (receives & countdown.eq(per_ack)).write(&mut it.first_held, packet.at);
         receives.write(&mut it.latest, packet.at);
-        (self.until, self.starts) =
-            ((goes & V::load(&self.until)).column(), [start.column(), ack_start.column()]);
+        self.until = (goes & V::load(&self.until)).column();
+        receives.write(&mut packets.0.at, V::all(NEVER));
+        (goes & is_answered).write(&mut acks.0.at, V::all(NEVER));
+        let first = number * WIDTH;
+        plan.note(DATA, first, [start, packet.at, packet.id]);
+        plan.note(ACKS, first, [ack_start, answer.at, answer.id]);
         deeds.sends |= u64::from(sends.bits()) << first;
         deeds.receives |= u64::from(receives.bits()) << first;
         deeds.acknowledges |= u64::from(acknowledges.bits()) << first;

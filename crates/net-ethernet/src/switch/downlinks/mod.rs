@@ -8,7 +8,7 @@ mod step;
 
 use std::ops::Range;
 
-use warpsim_model::{Header, Inlet, Packets, Portable, Time};
+use warpsim_model::{Header, Inlet, Packets, Payload, Portable, Time};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_base::link::LinkKind;
@@ -21,7 +21,7 @@ use super::control::longest_run;
 use super::derived::needs_care;
 use crate::group::Shared;
 use crate::group::payoff::Patience;
-use crate::group::rows::{ACKS, Clock, DATA, NEVER, Ticket, Tickets};
+use crate::group::rows::{ACKS, Clock, DATA, NEVER, Stored, Ticket, Tickets};
 use crate::group::vector::{self, Column, Vector, WIDTH, Work};
 use crate::model::Context;
 
@@ -67,7 +67,7 @@ impl Switch {
 
     /// If it can be in a group: its port to the first NIC, that one's kind of link, and the [classes](Shared::classes) of all.
     pub fn downlinks(&mut self, network: &Network) -> Option<(PortId, LinkKind, Vec<Option<u8>>)> {
-        let is_strict = network.ethernet().switch.class_weights.is_none();
+        let is_strict = network.ethernet().switch.scheduler.is_none();
         if self.nics() == 0 || !is_strict || !self.may_go_by_output(usize::MAX, network) {
             return None;
         }
@@ -137,7 +137,7 @@ impl Downlinks {
             kind => (ACKS, kind != Kind::Trimmed),
         };
         let (id, row) = (
-            group.store.put(frame.narrow(), frame.input.0),
+            group.store.put(Stored::new(frame.narrow(), frame.input.0)),
             group.at_switch[kind].of(group.clock.step_of(at), nth),
         );
         if has_usual_size && row.time_of(nth) == NEVER {
@@ -201,7 +201,7 @@ impl Downlinks {
         let (chunk, lane, clock) = (&mut self.chunks[nth / WIDTH], nth % WIDTH, group.clock);
         for place in &mut chunk.queue[..count] {
             let frame = queue.first();
-            let id = group.store.put(frame.narrow(), frame.input.0);
+            let id = group.store.put(Stored::new(frame.narrow(), frame.input.0));
             place.put(nth, Ticket { at: -1, ..ticket(frame, (now, id), clock, network) });
             queue.pop(full.bytes, totals);
         }
@@ -252,7 +252,9 @@ impl Downlinks {
             switch.plan_departure(PortId(group.first_port.0 + nth as u16));
             for (at, id) in group.at_switch.iter_mut().flat_map(|rows| rows.drain(nth)) {
                 let (time, frame) = (group.clock.time(at), group.store.take(id));
-                group.kept.remove(Inlet::new(cx.me(), frame.input).fingerprint(time, &frame.header));
+                group
+                    .kept
+                    .remove(Inlet::new(cx.me(), frame.input).fingerprint(time, Payload::of(&frame.header)));
                 cx.send_packet(me, frame.input, time - cx.now(), &frame.header, |_| {});
             }
         }
@@ -301,10 +303,14 @@ impl Work for Steps<'_, '_> {
         let Self { chunks, switch, group, times, network, cx } = self;
         let (link, first_port) = (group.link, group.first_port);
         let Shared {
-            at_switch: [packets_in, acks_in], at_nics: [packets_out, acks_out], store, clock, kept, ..
+            at_switch: [packets_in, acks_in],
+            at_nics: [packets_out, acks_out],
+            store,
+            clock,
+            kept,
+            ..
         } = &mut **group;
-        let (usual, limits) =
-            (network.transits.usual(link, false), network.ethernet().switch.limits(link));
+        let (usual, limits) = (network.transits.usual(link, false), network.ethernet().switch.limits(link));
         let (interval, length) = (switch.records.interval_from(times.start, network), clock.step_length());
         let quiet = |switch: &Switch| match times.end.0 - 1 <= interval.0 {
             true => (switch.records.longest_through(interval, network) / usual.full.bytes) as i32,
@@ -340,10 +346,8 @@ impl Work for Steps<'_, '_> {
                 if records != 0 {
                     std::hint::cold_path();
                     for lane in bits(records.into()).map(|lane| lane as usize % WIDTH) {
-                        let (count, id) = (
-                            record_lengths.column()[lane],
-                            usize::from(first_port.0) + nth * WIDTH + lane,
-                        );
+                        let (count, id) =
+                            (record_lengths.column()[lane], usize::from(first_port.0) + nth * WIDTH + lane);
                         let (port, bytes) = (&mut switch.ports[id], count as u32 * usual.full.bytes);
                         (port.peak_queue, chunk.peak[lane]) =
                             (port.peak_queue.max(bytes), chunk.peak[lane].max(count));

@@ -7,7 +7,7 @@ use crate::group::rows::{NEVER, Step, Ticket, Tickets};
 use crate::group::vector::{Column, Vector};
 
 /// So many packets can wait from one step to the next.
-pub const DEPTH: usize = 2;
+pub const DEPTH: usize = 1;
 
 #[derive(Clone, Portable)]
 #[repr(C, align(32))]
@@ -87,13 +87,13 @@ impl Chunk {
     ) -> Outcome<V> {
         let (never, zero, one, end) = (V::all(NEVER), V::all(0), V::all(1), V::all(step.end));
         let (length, ack_length) = (V::all(terms.lengths[0]), V::all(terms.lengths[1]));
+        let (comes, ack_comes) = (V::load(&packets_in.0.at), V::load(&acks_in.0.at));
+        let ties = (comes.lt(end) & comes.eq(ack_comes)).bits();
+        let wins_tie = if ties == 0 { [0; _] } else { settle(ties, [packets_in, acks_in]) };
         let (mut new, mut ack) = (packets_in.load::<V>(), acks_in.load::<V>());
         let (has_new, has_ack) = (new.at.lt(end), ack.at.lt(end));
         (new.at, ack.at) = (has_new.select(new.at, never), has_ack.select(ack.at, never));
-        let mut is_new_first = new.at.lt(ack.at);
-        if let ties @ 1.. = (has_new & new.at.eq(ack.at)).bits() {
-            is_new_first = is_new_first | V::load(&settle(ties, [packets_in, acks_in]));
-        }
+        let is_new_first = new.at.lt(ack.at) | V::load(&wins_tie);
 
         // The newcomer takes the first free place in the line.
         let (mut line, mut waiting, mut is_next) = ([new; DEPTH + 1], zero, !zero);
@@ -126,8 +126,11 @@ impl Chunk {
         let packet_rows = [leaves & is_early, leaves & !is_early];
         let ack_rows = [has_ack & in_first, has_ack & in_two & !in_first, has_ack & !in_two];
         let mut stops = V::load(&self.until).lt(end) | V::all(terms.most_waiting).lt(joined);
-        for (row, mask) in packets_out.iter().zip(packet_rows).chain(acks_out.iter().zip(ack_rows)) {
-            stops = stops | mask & V::load(&row.0.at).lt(never);
+        for nth in 0..packets_out.len() {
+            stops = stops | packet_rows[nth] & V::load(&packets_out[nth].0.at).lt(never);
+        }
+        for nth in 0..acks_out.len() {
+            stops = stops | ack_rows[nth] & V::load(&acks_out[nth].0.at).lt(never);
         }
         let backlog = free_at - V::load(&self.data_gone_at).max(ack.at);
         let ack_may_go = (head.at.eq(never) | run.lt(V::load(&self.longest_run)))
