@@ -87,7 +87,7 @@ pub fn draw_keys(random: &mut Random) -> Vec<String> {
         "",
         "{ kind = 'uniform', size = '3kB', messages = 20, load = 0.01 }",
         "{ kind = 'uniform', size = '30kB', messages = 3, load = 0.02, class = 1 }",
-        "{ kind = 'incast', to = [3], size = '60kB', messages = 1, start = '30us', endpoints.count = 14 }",
+        "{ kind = 'incast', to = [3], size = '60kB', messages = 1, arrivals = 'together', start = '30us', endpoints.count = 14 }",
     ]);
     vec![
         format!("seed = {}\ntraffic = [{long}, {other}]", pick(&["1", "2", "3", "4", "5"])),
