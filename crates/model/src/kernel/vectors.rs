@@ -41,8 +41,8 @@ pub fn only_with_avx2<T>(work: impl FnOnce() -> T) -> Option<T> {
 #[inline(always)]
 pub fn only_with_avx512<T>(work: impl FnOnce() -> T) -> Option<T> {
     return_if_it_has!(
-        "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2" =
-            "avx512f" && "avx512bw" && "avx512dq" && "avx512vl" && "bmi1" && "bmi2",
+        "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt,popcnt" =
+            "avx512f" && "avx512bw" && "avx512dq" && "avx512vl" && "bmi1" && "bmi2" && "lzcnt" && "popcnt",
         #[inline(always)]
         || Some(work())
     );

@@ -6,7 +6,7 @@
 
 use std::ops::{Add, BitAnd, BitOr, Not, Sub};
 
-use warpsim_model::kernel::only_with_avx2;
+use warpsim_model::kernel::{only_with_avx2, only_with_avx512};
 
 pub const WIDTH: usize = 8;
 
@@ -51,13 +51,21 @@ pub trait Work {
 #[inline(always)]
 pub fn run<W: Work>(work: &mut W, is_plain: bool) -> W::Output {
     #[cfg(target_arch = "x86_64")]
-    if !is_plain
-        && let Some(output) = only_with_avx2(
+    if !is_plain {
+        // That has twice as many registers.
+        let with_more = only_with_avx512(
             #[inline(always)]
             || work.run::<avx2::Avx2>(),
-        )
-    {
-        return output;
+        );
+        let with_any = || {
+            only_with_avx2(
+                #[inline(always)]
+                || work.run::<avx2::Avx2>(),
+            )
+        };
+        if let Some(output) = with_more.or_else(with_any) {
+            return output;
+        }
     }
     run_plainly(work)
 }

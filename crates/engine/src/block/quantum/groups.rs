@@ -9,6 +9,7 @@ use super::run::Run;
 use crate::block::groups::{Gathered, Groups};
 use crate::block::turns::{LpTurn, Turns};
 use crate::current_event::CurrentEvent;
+use crate::fetch::fetch_lp;
 
 /// Where calls are split at random, groups are gathered and disbanded at random too, with this chance in each quantum.
 const CHANCE: f64 = 1.0 / 12.0;
@@ -66,8 +67,9 @@ impl<M: Model> Run<'_, M> {
         if self.call.effects.quantum.needs_attention {
             self.attend_to_advance(lp)?;
         }
-        let mut next = 0;
-        while let Some(nth) = group.next_left(next) {
+        let mut left = group.next_left(0);
+        while let Some(nth) = left {
+            left = group.next_left(nth + 1).inspect(|next| fetch_lp(LpId(first + next), self.lps, 0));
             own.start += turns.turns[own.clone()].iter().take_while(|turn| turn.lp < first + nth).count();
             let turn = turns.turns[own.clone()].first().filter(|turn| turn.lp == first + nth).cloned();
             self.take_turn(
@@ -77,7 +79,6 @@ impl<M: Model> Run<'_, M> {
                 turns,
                 splits,
             )?;
-            next = nth + 1;
         }
         let counters = &mut self.lps[first as usize].process.counters;
         Ok(group.finish(model, &mut kernel::context(&mut self.call, lp, key, counters)))
