@@ -1,7 +1,6 @@
 //! Where a group keeps its frames. Time is cut into *steps*, each as long as a full packet, so a link brings one such packet
 //! in a step at most. A *row* has what comes in one step, with a place for each NIC.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use warpsim_model::{Header, Payload, Portable, Time};
@@ -181,18 +180,10 @@ impl Rows {
             .expect("it has more rows")
     }
 
-    /// For frames that have so long a `flight`, and begin to leave in a `step`, which takes two rows, or soon after.
+    /// For frames that have so long a `flight`.
     #[inline(always)]
-    pub fn posting<const COUNT: usize>(
-        &mut self,
-        step: Step,
-        flight: Time,
-        clock: Clock,
-    ) -> Posting<'_, COUNT> {
-        let first = step.number + clock.step_of(flight.0 as i32);
-        let starts = std::array::from_fn(|nth| ((first + nth) & self.mask) * self.chunks);
-        let ends = std::array::from_fn(|nth| (first + nth + 1) as i32 * clock.step_length());
-        Posting { tickets: &mut self.tickets, starts, ends, flight: flight.0 as i32, origin: clock.origin }
+    pub fn posting(&mut self, flight: Time, clock: Clock) -> Posting<'_> {
+        Posting { clock, flight: flight.0 as i32, rows: self }
     }
 
     /// Takes out all of a NIC's frames, in no order.
@@ -202,30 +193,19 @@ impl Rows {
     }
 }
 
-/// The few rows that the frames of one step can come in.
-pub struct Posting<'a, const COUNT: usize> {
-    tickets: &'a mut [Tickets],
-    /// Where each of those begins, and when it ends.
-    starts: [usize; COUNT],
-    ends: [i32; COUNT],
+/// Finds the rows of frames that are sent.
+pub struct Posting<'a> {
+    pub clock: Clock,
     flight: i32,
-    origin: Time,
+    rows: &'a mut Rows,
 }
 
-impl<const COUNT: usize> Posting<'_, COUNT> {
-    /// For a frame that begins to leave at `start` for the `nth` NIC: when it comes, on both clocks, and its chunk of its row. There is
-    /// none if its place is taken, or if there is no such NIC.
+impl Posting<'_> {
+    /// When a frame comes that begins to leave at `start`, and the row of that time.
     #[inline(always)]
-    pub fn place(&mut self, start: i32, nth: usize) -> Option<(i32, Time, &mut Tickets)> {
-        let (at, mut row) = (start + self.flight, self.starts[0]);
-        for later in 1..COUNT {
-            row = select_unpredictable(at < self.ends[later - 1], row, self.starts[later]);
-        }
-        let tickets = self
-            .tickets
-            .get_mut(row + nth / WIDTH)
-            .filter(|it| it.time_of(nth) == NEVER && (COUNT == 2 || at < self.ends[COUNT - 1]))?;
-        Some((at, Time(self.origin.0.wrapping_add_signed(at.into())), tickets))
+    pub fn row_for(&mut self, start: i32) -> (i32, &mut [Tickets]) {
+        let at = start + self.flight;
+        (at, self.rows.row(self.clock.step_of(at)))
     }
 }
 
@@ -237,12 +217,14 @@ pub struct Stored {
     /// That of its header as it comes to its NIC.
     pub onward_payload: Payload,
     pub input: u16,
+    /// While this place is free: the next that is.
+    next: u32,
 }
 
 impl Stored {
     #[inline(always)]
     pub fn new(header: Header, input: u16) -> Self {
-        Self { header, onward_payload: Payload::of(&onward(header)), input }
+        Self { header, onward_payload: Payload::of(&onward(header)), input, next: 0 }
     }
 
     #[inline(always)]
@@ -267,41 +249,26 @@ fn onward(mut header: Header) -> Header {
 #[derive(Default, Portable)]
 pub struct Store {
     frames: Vec<Stored>,
-    /// The ids of the places that are `free` come first.
-    ids: Vec<u32>,
-    free: usize,
+    free: u32,
 }
 
 impl Store {
     #[inline(always)]
-    pub fn put(&mut self, frame: Stored) -> i32 {
-        self.reserve(1);
-        self.put_in_reserve(frame)
-    }
-
-    /// Makes room for so many more.
-    #[inline(always)]
-    pub fn reserve(&mut self, count: usize) {
-        if self.free < count {
-            self.extend(count);
+    pub fn put(&mut self, Stored { header, onward_payload, input, .. }: Stored) -> i32 {
+        let id = self.free;
+        if id as usize >= self.frames.len() {
+            self.extend();
         }
-    }
-
-    #[inline(always)]
-    pub fn put_in_reserve(&mut self, frame: Stored) -> i32 {
-        self.free = self.free.wrapping_sub(1);
-        let id = self.ids[self.free];
-        self.frames[id as usize] = frame;
+        let place = &mut self.frames[id as usize];
+        (self.free, place.header, place.onward_payload, place.input) =
+            (place.next, header, onward_payload, input);
         id as i32
     }
 
     #[cold]
     #[inline(never)]
-    fn extend(&mut self, count: usize) {
-        let ids = self.frames.len() as u32..(self.frames.len() + count) as u32;
-        self.frames.resize(ids.end as usize, Stored::new(Header::default(), 0));
-        self.ids.splice(self.free..self.free, ids.rev());
-        self.free += count;
+    fn extend(&mut self) {
+        self.frames.push(Stored { next: self.free + 1, ..Stored::new(Header::default(), 0) });
     }
 
     #[inline(always)]
@@ -311,7 +278,8 @@ impl Store {
 
     #[inline(always)]
     pub fn take(&mut self, id: i32) -> &Stored {
-        (self.ids[self.free], self.free) = (id as u32, self.free + 1);
-        self.get(id)
+        let place = &mut self.frames[id as u32 as usize];
+        place.next = std::mem::replace(&mut self.free, id as u32);
+        place
     }
 }

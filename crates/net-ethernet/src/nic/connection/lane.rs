@@ -14,27 +14,19 @@ use crate::group::rows::Stored;
 #[derive(Default, Portable)]
 #[repr(C)]
 pub struct Sending {
+    /// What its packets have in common.
+    template: Template,
     /// When the last began to leave.
     pub last: Time,
     /// The numbers of its first packet and of its next, and how far sequence numbers are ahead of those.
     first: u32,
     next: u32,
     offset: u32,
-    /// What its packets have in common.
-    first_entropy: u16,
-    template: Template,
 }
 
 impl Sending {
     pub fn sent(&self) -> u32 {
         self.next - self.first
-    }
-
-    /// The packet that has been [noted](Connection::note_sent) last, if it has this `entropy`.
-    #[inline(always)]
-    pub fn frame(&self, entropy: u16) -> Frame {
-        let sequence = self.next.wrapping_add(self.offset).wrapping_sub(1);
-        self.template.frame(sequence, self.first_entropy.wrapping_add(entropy), self.last)
     }
 }
 
@@ -54,32 +46,26 @@ impl Connection {
     pub fn sending(&self, me: EndpointId, network: &Network) -> Sending {
         let (next, offset) = (self.progress.next, self.queue.sequence_offset());
         let template = Template::new([me, self.destination], self.class, network.transport.mtu);
-        Sending { template, last: Time::ZERO, first: next, next, offset, first_entropy: self.first_entropy }
+        Sending { template, last: Time::ZERO, first: next, next, offset }
     }
 
-    /// Whether the entropy of its next packet is a random one, if that leaves `now` or later.
+    /// [Sends](Self::send_routine) its next packet, which is routine.
     #[inline(always)]
-    pub fn will_draw(&self, now: Time) -> bool {
-        self.congestion.entropies.will_draw() && self.congestion.frozen_until <= now
-    }
-
-    /// That entropy, whether or not it is.
-    #[inline(always)]
-    pub fn next_entropy(&mut self, now: Time, random: &mut Random, design: &NicDesign) -> u16 {
-        self.congestion.entropies.next(
-            (&design.load_balancing, design.entropies),
-            [now, self.congestion.frozen_until],
-            random,
-        )
-    }
-
-    /// Its next packet, which is [routine](Self::send_routine), begins to leave `now`.
-    #[inline(always)]
-    pub fn note_sent(&mut self, lane: &mut Sending, now: Time) {
+    pub fn send_in_lane(
+        &mut self,
+        lane: &mut Sending,
+        now: Time,
+        random: &mut Random,
+        design: &NicDesign,
+    ) -> Frame {
         if let Recovery::Selective(board) = &mut self.recovery {
             board.note_new(lane.next, now);
         }
+        let rule = (&design.load_balancing, design.entropies);
+        let entropy = self.congestion.entropies.next(rule, [now, self.congestion.frozen_until], random);
+        let sequence = lane.next.wrapping_add(lane.offset);
         (lane.next, lane.last) = (lane.next + 1, now);
+        lane.template.frame(sequence, self.first_entropy.wrapping_add(entropy), now)
     }
 
     /// Catches up with the packets that have been sent so.
@@ -93,35 +79,36 @@ impl Connection {
     }
 
     /// Takes the [plain](Frame::is_plain_ack_for) acknowledgement of a packet that is of its first part, and is not the last of that.
-    /// Returns how many [routine packets](Self::routine_packets) it then has.
-    #[inline(never)]
+    #[inline(always)]
     pub fn take_plain_ack(
         &mut self,
         lane: &Sending,
-        ack: &Stored,
-        nic: &NicContext,
+        stored: &Stored,
+        nic: NicContext,
         network: &Network,
-    ) -> Result<u32, Impossible> {
+    ) -> Result<(), Impossible> {
         self.catch_up(lane);
-        let (frame, part, progress) =
-            (&Frame::read(0, &ack.header), self.queue.inner_of_oldest(), &mut self.progress);
-        let packet = part.start + (frame.sequence - part.first);
-        let bytes = u64::from(frame.running_total().wrapping_sub(progress.arrived_bytes as u32));
+        let ack = &Frame::read(0, &stored.header);
+        let (part, progress) = (self.queue.inner_of_oldest(), &mut self.progress);
+        let packet = part.start + (ack.sequence - part.first);
+        let bytes = u64::from(ack.running_total().wrapping_sub(progress.arrived_bytes as u32));
         // Nearly always it is news, and of a packet that was sent once on the present path.
         let Recovery::Selective(board) = &mut self.recovery else { unreachable!("it is steady") };
         let is_news =
-            progress.unacknowledged <= packet && packet < progress.unsent && bytes <= progress.in_flight();
-        let sent = if is_news { board.first_copy_sent(packet, nic.now) } else { None };
-        let Some(sent) = sent.filter(|&sent| sent >= self.profile_taken) else {
-            return self.take_other_ack(ack, packet, nic, network);
+            (progress.unacknowledged..progress.unsent).contains(&packet) && bytes <= progress.in_flight();
+        let Some(sent) =
+            board.first_copy_sent(packet, nic.now).filter(|&sent| is_news && sent >= self.profile_taken)
+        else {
+            return self.take_other_ack(stored, packet, nic, network);
         };
         board.acknowledge_before(packet + 1);
         (progress.unacknowledged, progress.arrived_bytes) = (packet + 1, progress.arrived_bytes + bytes);
-        (self.round_trip, _) = (nic.now - sent, self.note_answer(frame, *nic));
-        self.echo(frame, false, Some(self.round_trip), *nic);
-        let (news, view) = (Ack::new(bytes, false, Some(self.round_trip)), self.view(*nic));
-        self.window = self.control(*nic).on_ack(&mut self.congestion.control, news, &view);
-        Ok(self.routine_packets())
+        (self.round_trip, _) = (nic.now - sent, self.note_answer(ack, nic));
+        let (round_trip, view) = (Some(self.round_trip), self.view(nic));
+        self.echo(ack, false, round_trip, nic);
+        self.window =
+            self.control(nic).on_ack(&mut self.congestion.control, Ack::new(bytes, false, round_trip), &view);
+        Ok(())
     }
 
     #[cold]
@@ -130,10 +117,9 @@ impl Connection {
         &mut self,
         ack: &Stored,
         packet: u32,
-        nic: &NicContext,
+        nic: NicContext,
         network: &Network,
-    ) -> Result<u32, Impossible> {
-        self.on_answer((&Frame::read(0, &ack.onward()), Kind::Ack), packet, *nic, network)?;
-        Ok(self.routine_packets())
+    ) -> Result<(), Impossible> {
+        self.on_answer((&Frame::read(0, &ack.onward()), Kind::Ack), packet, nic, network)
     }
 }

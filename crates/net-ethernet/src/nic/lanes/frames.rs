@@ -4,8 +4,6 @@
 use warpsim_model::{Header, Impossible, Kept, Payload, Time};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_design::Network;
-use warpsim_net_design::entropy::Entropies;
-use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::transit::UsualTransits;
 use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_figures::observation::{Deliveries, Delivery};
@@ -13,7 +11,7 @@ use warpsim_net_figures::observation::{Deliveries, Delivery};
 use super::step::{BANK, Chunk, Deeds, Plan, Terms};
 use super::{Lane, Lanes};
 use crate::group::Shared;
-use crate::group::rows::{ACKS, Clock, DATA, Posting, Step, Store, Stored, Ticket};
+use crate::group::rows::{ACKS, Clock, DATA, NEVER, Posting, Step, Store, Stored, Ticket};
 use crate::group::vector::{Vector, WIDTH, Work};
 use crate::model::Context;
 use crate::nic::connection::NicContext;
@@ -35,52 +33,31 @@ impl Work for Steps<'_, '_> {
 
     #[inline(always)]
     fn run<V: Vector>(&mut self) -> Self::Output {
-        let Self {
-            lanes: Lanes { lanes, chunks, times, counter, latencies, drawing, outbox },
-            group,
-            network,
-            cx,
-        } = self;
+        let Self { lanes: Lanes { lanes, chunks, times, counter, latencies, outbox }, group, network, cx } =
+            self;
         let (usual, clock) = (network.transits.usual(group.link, true), group.clock);
         let terms = &Terms {
             length: clock.step_length(),
             ack_length: usual.ack.length.0 as i32,
             packets_per_ack: super::packets_until_ack(0, network.nic()),
         };
-        let (plan, entropies, measured) = (&mut Plan::default(), &mut [0; BANK], &mut [0; BANK]);
+        let (plan, measured) = (&mut Plan::default(), &mut [0; BANK]);
         for step in clock.steps(times) {
             let span = clock.time(step.start).max(times.start)..clock.time(step.end);
             let period = counter.period_of(span.start, network, cx);
             let banks = lanes.as_chunks_mut::<BANK>().0.iter_mut().zip(chunks.as_chunks_mut().0);
-            for ((first, drawing), (lanes, chunks)) in (0..).step_by(BANK).zip(&mut *drawing).zip(banks) {
+            for (first, (lanes, chunks)) in (0..).step_by(BANK).zip(banks) {
                 let mut deeds = find_deeds::<V>((chunks, first), (step, terms), plan, group);
                 if deeds.is_answered_first != 0 {
                     let undone =
                         take_answers((deeds.is_answered_first, true), plan, (lanes, chunks), group, network)?;
                     undo(undone, (&mut deeds, plan), (chunks, first), step, group);
                 }
-                *drawing &= !deeds.is_answered_first;
-                draw(deeds.sends & *drawing, lanes, entropies, network.nic());
-                *drawing |= choose(deeds.sends & !*drawing, plan, (lanes, clock), entropies, network.nic());
-                *drawing &= !(deeds.is_answered & !deeds.is_answered_first);
-                note_sent(deeds.sends, plan, lanes, clock);
                 let Shared { at_switch: [packets, acks], store, kept, .. } = &mut **group;
-                send(
-                    deeds.sends,
-                    (plan, entropies),
-                    lanes,
-                    packets.posting(step, usual.full.flight, clock),
-                    (store, outbox),
-                    kept,
-                );
-                acknowledge(
-                    deeds.acknowledges,
-                    (plan, usual),
-                    lanes,
-                    acks.posting(step, usual.ack.flight, clock),
-                    (store, outbox),
-                    kept,
-                );
+                let posting = packets.posting(usual.full.flight, clock);
+                send(deeds.sends, plan, lanes, (posting, store, outbox), kept, network);
+                let posting = acks.posting(usual.ack.flight, clock);
+                acknowledge(deeds.acknowledges, plan, lanes, (posting, store, outbox), kept, usual);
                 take_answers(
                     (deeds.is_answered & !deeds.is_answered_first, false),
                     plan,
@@ -172,113 +149,64 @@ fn take_answers(
     Shared { store, kept, clock, .. }: &mut Shared,
     network: &Network,
 ) -> Result<u64, Impossible> {
-    let (mut digest, mut last, mut hindered) = (0_u128, kept.last, 0);
-    let mut nic = NicContext { design: network.nic(), me: lanes[0].me, now: last, waiting_flows: 0 };
+    let (design, mut hindered) = (network.nic(), 0);
     for nth in each(some) {
         let (lane, now, ack) =
             (&mut lanes[nth], clock.time(plan.arrivals[ACKS][nth]), store.take(plan.ids[ACKS][nth]));
-        digest = digest.wrapping_add(lane.inlet.fingerprint(now, ack.onward_payload));
+        kept.add(1, lane.inlet.fingerprint(now, ack.onward_payload));
+        kept.last = kept.last.max(now);
         let Some(connection) = &mut lane.connection else { unreachable!("it has a peer") };
-        (nic.me, nic.now, nic.waiting_flows, last) = (lane.me, now, lane.has_turn.into(), last.max(now));
-        let routine = connection.take_plain_ack(&lane.sending, ack, &nic, network)?;
-        let allowed = routine.min(nic.waiting_flows << 30) as i32 - i32::from(send);
-        chunks[nth / WIDTH].state.allowed[nth % WIDTH] = allowed;
-        hindered |= u64::from(allowed < 0) << nth;
+        let nic = NicContext { design, me: lane.me, now, waiting_flows: lane.has_turn.into() };
+        connection.take_plain_ack(&lane.sending, ack, nic, network)?;
+        if lane.has_turn {
+            let allowed = connection.routine_packets().min(1 << 30) as i32 - i32::from(send);
+            chunks[nth / WIDTH].state.allowed[nth % WIDTH] = allowed;
+            hindered |= u64::from(allowed < 0) << nth;
+        }
     }
-    kept.add(some.count_ones().into(), digest);
-    kept.last = last;
     Ok(hindered)
 }
 
-#[inline(never)]
-fn draw(some: u64, lanes: &mut [Lane; BANK], entropies: &mut [u16; BANK], design: &NicDesign) {
-    each(some).for_each(|nth| entropies[nth] = Entropies::draw(design.entropies, &mut lanes[nth].random));
-}
-
-/// For those whose entropies may not be random ones. Returns those whose next will be.
-#[inline(never)]
-fn choose(
-    some: u64,
-    plan: &Plan,
-    (lanes, clock): (&mut [Lane; BANK], Clock),
-    entropies: &mut [u16; BANK],
-    design: &NicDesign,
-) -> u64 {
-    each(some).fold(0, |drawing, nth| {
-        let (Lane { connection, random, .. }, now) = (&mut lanes[nth], clock.time(plan.starts[DATA][nth]));
-        let Some(connection) = connection else { unreachable!("it may send") };
-        entropies[nth] = connection.next_entropy(now, random, design);
-        drawing | u64::from(connection.will_draw(now)) << nth
-    })
-}
-
-#[inline(never)]
-fn note_sent(some: u64, plan: &Plan, lanes: &mut [Lane; BANK], clock: Clock) {
-    for nth in each(some) {
-        let Lane { connection: Some(connection), sending, .. } = &mut lanes[nth] else {
-            unreachable!("it may send")
-        };
-        connection.note_sent(sending, clock.time(plan.starts[DATA][nth]));
-    }
-}
+/// Where frames go: into their rows and the store, or else into the outbox.
+type Post<'a> = (Posting<'a>, &'a mut Store, &'a mut Vec<Outgoing>);
 
 #[inline(never)]
 fn send(
     some: u64,
-    (plan, entropies): (&Plan, &[u16; BANK]),
-    lanes: &[Lane; BANK],
-    mut posting: Posting<2>,
-    (store, outbox): (&mut Store, &mut Vec<Outgoing>),
+    plan: &Plan,
+    lanes: &mut [Lane; BANK],
+    mut post: Post,
     kept: &mut Kept,
+    network: &Network,
 ) {
-    let frame = |nth: usize| lanes[nth].sending.frame(entropies[nth]);
-    let left = post((some, DATA), plan, lanes, (&mut posting, store, kept), |nth, _| frame(nth));
-    outbox.extend(each(left).map(|nth| (nth, plan.starts[DATA][nth], frame(nth).narrow())));
+    let (design, mut digest, before) = (network.nic(), 0_u128, post.2.len());
+    for nth in each(some) {
+        let (lane, start) = (&mut lanes[nth], plan.starts[DATA][nth]);
+        let Some(connection) = &mut lane.connection else { unreachable!("it may send") };
+        let frame =
+            connection.send_in_lane(&mut lane.sending, post.0.clock.time(start), &mut lane.random, design);
+        digest = digest.wrapping_add(lane.post((DATA, nth, start), frame, &mut post));
+    }
+    kept.add(u64::from(some.count_ones()) - (post.2.len() - before) as u64, digest);
 }
 
 #[inline(never)]
 fn acknowledge(
     some: u64,
-    (plan, usual): (&Plan, &UsualTransits),
-    lanes: &mut [Lane; BANK],
-    mut posting: Posting<4>,
-    (store, outbox): (&mut Store, &mut Vec<Outgoing>),
-    kept: &mut Kept,
-) {
-    each(some).for_each(|nth| lanes[nth].acks_sent += 1);
-    let answer = |nth: usize, store: &Store| {
-        let frame = store.get(plan.ids[DATA][nth]).frame();
-        frame.plain_ack(lanes[nth].expectation.bytes_through(frame.sequence, usual.full.bytes))
-    };
-    let left = post((some, ACKS), plan, lanes, (&mut posting, store, kept), answer);
-    outbox.extend(each(left).map(|nth| (nth, plan.starts[ACKS][nth], answer(nth, store).narrow())));
-}
-
-/// Puts the frames of `some` lanes into their rows at the switch. Returns those for which there is no place.
-#[inline(always)]
-fn post<const ROWS: usize>(
-    (some, kind): (u64, usize),
     plan: &Plan,
-    lanes: &[Lane; BANK],
-    (posting, store, kept): (&mut Posting<ROWS>, &mut Store, &mut Kept),
-    frame: impl Fn(usize, &Store) -> Frame,
-) -> u64 {
-    let (mut digest, mut left) = (0_u128, 0);
-    store.reserve(BANK);
+    lanes: &mut [Lane; BANK],
+    mut post: Post,
+    kept: &mut Kept,
+    usual: &UsualTransits,
+) {
+    let (mut digest, before) = (0_u128, post.2.len());
     for nth in each(some) {
-        let (lane, target) = (&lanes[nth], lanes[nth].targets[kind] as usize);
-        let Some((at, time, tickets)) = posting.place(plan.starts[kind][nth], target) else {
-            std::hint::cold_path();
-            left |= 1 << nth;
-            continue;
-        };
-        let frame = frame(nth, store);
-        let id = store.put_in_reserve(Stored::new(frame.narrow(), lane.input));
-        tickets.put(target, Ticket { at, id, sequence: frame.sequence as i32, source: lane.me.0 as i32 });
-        digest = digest.wrapping_add(lane.uplink.fingerprint(time, Payload::of(&frame.narrow())));
+        let (lane, frame) = (&mut lanes[nth], post.1.get(plan.ids[DATA][nth]).frame());
+        let answer = frame.plain_ack(lane.expectation.bytes_through(frame.sequence, usual.full.bytes));
+        digest = digest.wrapping_add(lane.post((ACKS, nth, plan.starts[ACKS][nth]), answer, &mut post));
+        lane.acks_sent += 1;
     }
-    kept.add((some & !left).count_ones().into(), digest);
-    left
+    kept.add(u64::from(some.count_ones()) - (post.2.len() - before) as u64, digest);
 }
 
 /// Returns the sums of the packets, and how many of their latencies it has put among the `measured` ones.
@@ -339,6 +267,35 @@ fn count_singly(
         };
         cx.set_time(time);
         counter.count_delivered(delivery, network, cx);
+    }
+}
+
+impl Lane {
+    /// Sends a `frame` of some `kind` from the `nth` lane, at the time `start`. Returns what that adds to the group's digest.
+    #[inline(always)]
+    fn post(
+        &self,
+        (kind, nth, start): (usize, usize, i32),
+        frame: Frame,
+        (posting, store, outbox): &mut Post,
+    ) -> u128 {
+        let (target, header, (at, row)) =
+            (usize::from(self.targets[kind]), frame.narrow(), posting.row_for(start));
+        match row.get_mut(target / WIDTH) {
+            Some(tickets) if tickets.time_of(target) == NEVER => {
+                let id = store.put(Stored::new(header, self.input));
+                tickets.put(
+                    target,
+                    Ticket { at, id, sequence: frame.sequence as i32, source: self.me.0 as i32 },
+                );
+                self.uplink.fingerprint(posting.clock.time(at), Payload::of(&header))
+            }
+            _ => {
+                std::hint::cold_path();
+                outbox.push((nth, start, header));
+                0
+            }
+        }
     }
 }
 

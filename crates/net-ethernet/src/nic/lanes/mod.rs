@@ -38,7 +38,7 @@ use crate::wake_up::wake_at;
 /// than it could send.
 const STEPS_AHEAD: u64 = 2;
 /// No row has room for such a NIC.
-const ELSEWHERE: u32 = u32::MAX;
+const ELSEWHERE: u16 = u16::MAX;
 /// No ticket has this source.
 const NOBODY: i32 = Ticket::UNUSUAL - 1;
 
@@ -55,8 +55,6 @@ pub struct Lanes {
     counter: Summing,
     /// Of the packets that they have delivered.
     latencies: Distribution,
-    /// By bank: a bit for each lane that [will draw](Connection::will_draw) its next entropy.
-    drawing: Vec<u64>,
     outbox: Vec<Outgoing>,
 }
 
@@ -74,7 +72,7 @@ struct Lane {
     /// That of the latest packet that it has received.
     entropy: u16,
     /// The NICs of the group whose rows take its data, and its acknowledgements; or else [`ELSEWHERE`].
-    targets: [u32; 2],
+    targets: [u16; 2],
     is_loaded: bool,
     /// Whether its connection has packets to send, and whether the latencies of those that it receives count.
     has_turn: bool,
@@ -123,7 +121,6 @@ impl Lanes {
             times: now..now,
             counter: Summing::default(),
             latencies: Distribution::default(),
-            drawing: vec![0; count / BANK],
             outbox: Vec::new(),
         }
     }
@@ -227,7 +224,7 @@ impl Lanes {
         let target = |peer: EndpointId, class: Option<u8>| {
             let (leaf, place) = network.placement.home(peer);
             let taken = (leaf == group.router).then(|| group.classes[place as usize])??;
-            class.is_none_or(|class| class == taken).then_some(place)
+            class.is_none_or(|class| class == taken).then_some(place as u16)
         };
         let (lane, chunk, place) = (&mut self.lanes[nth], &mut self.chunks[nth / WIDTH], nth % WIDTH);
         let (state, turn) = (&mut chunk.state, sender.ready.only());
@@ -247,8 +244,6 @@ impl Lanes {
             }
             (lane.sending, lane.outgoing, until) =
                 (connection.sending(sender.id, network), handle, until.min(steady_until));
-            let (drawing, bit) = (&mut self.drawing[nth / BANK], nth % BANK);
-            *drawing = *drawing & !(1 << bit) | u64::from(connection.will_draw(now)) << bit;
             sender.connections.exchange(handle, &mut lane.connection);
         }
         if let Some(handle) = receiver.connections.recent()
