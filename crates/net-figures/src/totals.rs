@@ -9,6 +9,7 @@ use warpsim_net_topology::packet::Leg;
 use warpsim_net_workload::traffic;
 
 use crate::arrival::{self, Arrival};
+use crate::awaited::AwaitedTally;
 use crate::backlog::BacklogTally;
 use crate::bottleneck::BottleneckTally;
 use crate::credits::AuditTally;
@@ -57,6 +58,7 @@ statistics! {
         /// The bytes that senders have not been credited at the end.
         pub credits_owed: Sum,
         pub audit: AuditTally,
+        pub awaited: AwaitedTally,
         pub waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub waiting_endpoints: Sum,
@@ -145,19 +147,21 @@ impl Tally {
         }
     }
 
-    /// Counts packets with one `payload`, between the same edges. If the last may lie across one, it leaves their arrival
+    /// Counts packets with room for one `payload`, between the same edges. If the last may lie across one, it leaves their arrival
     /// out, and returns the start of their interval.
     #[inline(always)]
     fn deliver_many(&mut self, deliveries: Deliveries, payload: u32, network: &Network) -> Option<Time> {
         let (Deliveries { hops, latency_sum, latency_max, last: time, .. }, packets) =
             (deliveries, u64::from(deliveries.packets));
-        let (window, bytes) =
-            (&network.recording.window, packets * u64::from(network.transport.wire_bytes(payload)));
+        let (window, bytes) = (
+            &network.recording.window,
+            packets * u64::from(network.transport.wire_bytes(payload)) - deliveries.unused,
+        );
         self.last_delivery.record(time);
         self.hops += hops;
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
         sample.delivered += packets;
-        sample.payload += packets * u64::from(payload);
+        sample.payload += packets * u64::from(payload) - deliveries.unused;
         sample.latency_sum += u128::from(latency_sum);
         sample.latency_max.record(latency_max);
         // No packet begins to arrive before this, unless it has wrapped round.
@@ -211,6 +215,11 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
+        Observation::Latencies { least, of } => totals.packet_latency.record_alike(
+            [least.0, of.latency_max],
+            of.packets.into(),
+            of.latency_sum.into(),
+        ),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),

@@ -44,6 +44,19 @@ impl Distribution {
         values.iter().for_each(|&value| bins[bin_of(value.into())] += 1);
         (all.count, all.sum) = (all.count + values.len() as u64, all.sum + u128::from(sum));
     }
+
+    /// Whether two values have the same bin.
+    #[inline(always)]
+    pub fn are_alike(one: u64, other: u64) -> bool {
+        let shift = shift_of(one);
+        one >> shift == other >> shift
+    }
+
+    /// Counts so many values with this `sum`, of which the least and the greatest [are alike](Self::are_alike).
+    #[inline(always)]
+    pub fn record_alike(&mut self, extremes: [u64; 2], count: u64, sum: u128) {
+        self.0.record_alike(extremes, count, sum);
+    }
 }
 
 impl Sealed for Distribution {}
@@ -74,23 +87,28 @@ impl Histogram {
     /// Counts one value.
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
-        let bin = bin_of(value);
-        match self.bins.get_mut(bin) {
-            Some(bin) if self.min <= value && value <= self.max => *bin += 1,
-            _ => self.record_extreme(value, bin),
-        }
-        self.count += 1;
-        self.sum += u128::from(value);
+        self.record_alike([value; 2], 1, value.into());
     }
 
-    /// Puts the first value into its bin, or the least or the greatest so far.
+    #[inline(always)]
+    fn record_alike(&mut self, [least, most]: [u64; 2], count: u64, sum: u128) {
+        let bin = bin_of(least);
+        match self.bins.get_mut(bin) {
+            Some(bin) if self.min <= least && most <= self.max => *bin += count,
+            _ => self.record_extremes([least, most], count, bin),
+        }
+        self.count += count;
+        self.sum += sum;
+    }
+
+    /// Puts the first values into their bin, or some with the least or the greatest so far.
     #[cold]
     #[inline(never)]
-    fn record_extreme(&mut self, value: u64, bin: usize) {
+    fn record_extremes(&mut self, [least, most]: [u64; 2], count: u64, bin: usize) {
         self.bins.resize(self.bins.len().max(bin + 1), 0);
-        self.bins[bin] += 1;
-        self.min = if self.count == 0 { value } else { self.min.min(value) };
-        self.max = self.max.max(value);
+        self.bins[bin] += count;
+        self.min = if self.count == 0 { least } else { self.min.min(least) };
+        self.max = self.max.max(most);
     }
 
     /// How many values were counted.

@@ -261,6 +261,19 @@ impl Frame {
             && self.payload() == full
     }
 
+    /// What makes a copy of a routine packet's header into that of the one with a `sequence` number.
+    #[inline(always)]
+    pub fn stamp(sequence: u32, entropy: u16, sent: Time) -> impl FnOnce(&mut Header) {
+        move |header| {
+            let mut write = |offset: usize, bytes: &[u8]| {
+                header.as_mut_bytes()[offset..][..bytes.len()].copy_from_slice(bytes)
+            };
+            write(offset_of!(Self, time_or_map), sent.0.as_bytes());
+            write(offset_of!(Self, sequence), sequence.as_bytes());
+            write(offset_of!(Self, entropy), entropy.as_bytes());
+        }
+    }
+
     /// The *plain* acknowledgement of a routine packet: all up to that have come, and no other, with so many `bytes` in all.
     #[inline(always)]
     pub fn plain_ack(&self, bytes: u32) -> Self {

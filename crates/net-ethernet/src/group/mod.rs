@@ -73,7 +73,10 @@ impl Leaf {
         (now, insists): (Time, bool),
         network: &Network,
     ) -> Option<Box<dyn Group<EthernetModel>>> {
-        let (first_port, link, classes) = network.nic().has_lanes.then(|| switch.downlinks(network))??;
+        let design = network.nic();
+        let has_lanes =
+            design.has_steady_stretches && design.shape.planes == 1 && design.ack_bytes <= design.full_bytes;
+        let (first_port, link, classes) = has_lanes.then(|| switch.downlinks(network))??;
         let [up, down] = [true, false].map(|to_switch| network.transits.usual(link, to_switch));
         // No quantum is longer than the way up.
         let steps = |way: Time| (way.0 / up.full.length.0.max(1)) as usize + SPARE_STEPS;

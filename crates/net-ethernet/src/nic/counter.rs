@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Context, Portable, Time};
+use warpsim_model::{Context, Distribution, Portable, Time};
 use warpsim_net_design::Network;
 use warpsim_net_device::any_network::AnyNetwork;
 use warpsim_net_figures::observation::{Deliveries, Delivery, Observation};
@@ -75,11 +75,28 @@ impl Summing {
         self.period.clone()
     }
 
-    /// So many new packets have been `sent` within its period, and some routine ones `delivered`. Their latencies are left out.
+    /// So many new packets have left within its period.
     #[inline(always)]
-    pub fn count_many(&mut self, sent: u32, delivered: Deliveries) {
-        self.sent += sent;
-        self.delivered.merge(delivered);
+    pub fn count_sent_many(&mut self, packets: u32) {
+        self.sent += packets;
+    }
+
+    /// Some routine packets have come within its period, with this `least` latency. If their message is measured, all are given.
+    #[inline(always)]
+    pub fn count_delivered_many(
+        &mut self,
+        (all, least): (Deliveries, Time),
+        latencies: Option<impl Iterator<Item = Time>>,
+        cx: &mut Context<impl AnyNetwork>,
+    ) {
+        self.delivered.merge(all);
+        match latencies {
+            Some(_) if Distribution::are_alike(least.0, all.latency_max) => {
+                cx.observe(Observation::Latencies { least, of: all })
+            }
+            Some(latencies) => latencies.for_each(|latency| cx.observe(Observation::Latency(latency))),
+            None => {}
+        }
     }
 
     #[cold]
@@ -109,11 +126,12 @@ impl Counter for Summing {
     #[inline(always)]
     fn count_delivered(&mut self, delivery: Delivery, network: &Network, cx: &mut Context<impl AnyNetwork>) {
         let Delivery { time, latency, payload, leg, measured, .. } = delivery;
-        let is_usual = payload == network.transport.mtu && leg == Leg::Direct && latency < LONGEST_LATENCY;
+        let is_usual = leg == Leg::Direct && latency < LONGEST_LATENCY;
         if !(is_usual && self.period.contains(&time)) {
             return self.count_unusual(delivery, network, cx);
         }
         self.delivered.add(time, latency, delivery.hops);
+        self.delivered.unused += u64::from(network.transport.mtu - payload);
         if measured {
             cx.observe(Observation::Latency(latency));
         }

@@ -15,7 +15,7 @@ use warpsim_net_topology::packet::Leg;
 use super::pacer::ConnectionId;
 use super::packet_set::PacketSet;
 use super::part_queue::{PartQueue, Queued, Span};
-use super::table::Listed;
+use super::table::{Key, Listed};
 use super::terms_cache::TermsCache;
 
 /// What every packet needs comes first.
@@ -37,25 +37,26 @@ pub struct Incoming {
     pub received: PacketSet,
     /// It is blank while all that has come is acknowledged.
     held: HeldAck,
-    /// Its source, and the sequence numbers of its first packet here and at its sender.
     source: EndpointId,
-    first: u32,
-    since: u32,
     lane: Option<Lane>,
     has_waypoints: bool,
     /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
     terms: Option<(ProfileId, Time)>,
+    /// The sequence numbers of its first packet here and at its sender.
+    first: u32,
+    since: u32,
     /// From the first that has not come on.
-    pub parts: PartQueue<Expected>,
+    pub parts: PartQueue<Expected, 0>,
 }
 
 /// The full packets that a receiver expects next.
-#[derive(Clone, Copy, Default, Portable)]
+#[derive(Clone, Copy, Portable)]
 pub struct Expectation {
+    pub source: EndpointId,
     /// Of the first.
     pub sequence: u32,
     /// All that it has had before that, and since its last acknowledgement.
-    bytes: u32,
+    pub bytes: u32,
     pub unacknowledged: u32,
 }
 
@@ -63,8 +64,10 @@ impl Expectation {
     /// All that it will have had once the packet with a `sequence` number has come.
     #[inline(always)]
     pub fn bytes_through(&self, sequence: u32, full_bytes: u32) -> u32 {
-        self.bytes.wrapping_add((sequence - self.sequence + 1).wrapping_mul(full_bytes))
+        self.bytes.wrapping_add((sequence.wrapping_sub(self.sequence) + 1).wrapping_mul(full_bytes))
     }
+
+    pub const NOTHING: Self = Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, unacknowledged: 0 };
 }
 
 /// What a receiver notes of a part.
@@ -76,6 +79,21 @@ pub struct Expected {
     pub is_tracked: bool,
     /// All of it, unless its sender has given it up.
     pub has_come: bool,
+}
+
+impl Expected {
+    /// The first part of a connection, from its `first` sequence number on.
+    #[inline(always)]
+    pub fn queued(
+        manifest: Manifest,
+        (first, packets): (u32, u32),
+        is_tracked: bool,
+        network: &Network,
+    ) -> Queued<Self> {
+        let is_measured = network.recording.window.admits(manifest.created);
+        let notes = Self { manifest, is_measured, is_tracked, has_come: false };
+        Queued { span: Span { first, start: 0, packets }, notes }
+    }
 }
 
 /// An acknowledgement that waits for more packets to cover.
@@ -104,18 +122,8 @@ pub enum Reception {
 
 impl Listed for Incoming {
     #[inline(always)]
-    fn peer(&self) -> EndpointId {
-        self.source
-    }
-
-    #[inline(always)]
-    fn lane(&self) -> Option<Lane> {
-        self.lane
-    }
-
-    #[inline(always)]
-    fn first(&self) -> u32 {
-        self.first
+    fn key(&self) -> Key {
+        Key { peer: self.source, lane: self.lane, first: self.first }
     }
 
     fn firsts(&self) -> impl Iterator<Item = u32> {
@@ -124,6 +132,9 @@ impl Listed for Incoming {
 }
 
 impl Incoming {
+    /// All that it needs until a part is whole.
+    pub const BYTES_FOR_PACKETS: usize = std::mem::offset_of!(Self, first);
+
     /// For the first `part` that it is to carry.
     #[inline(always)]
     pub fn new(source: EndpointId, lane: Option<Lane>, part: Queued<Expected>) -> Self {
@@ -246,38 +257,39 @@ impl Incoming {
         (reception, answer)
     }
 
-    /// For a [lane](super::lanes), if routine packets that come in order need no decision. The last of a part is never routine.
+    /// What comes next in a [steady](super::steady) stretch, if it is in one.
     #[inline(always)]
     pub fn expectation(&self) -> Option<Expectation> {
-        let (Self { bytes, unacknowledged, recent, .. }, next) = (self, self.received.cumulative);
+        let Self { source, bytes, unacknowledged, recent, .. } = *self;
+        let next = self.received.cumulative;
         let is_steady =
             self.has_timer && !self.received.has_gaps() && !self.has_noted_gap && recent.has_number(next);
         is_steady.then(|| Expectation {
+            source,
             sequence: recent.first + (next - recent.start),
-            bytes: *bytes,
-            unacknowledged: *unacknowledged,
+            bytes,
+            unacknowledged,
         })
     }
 
-    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). If some are
-    /// `held` after its last acknowledgement, it is told when the first and the latest of those came, and the latest's `entropy`.
+    /// As [`Self::receive`] and [`Self::answer`], for so many packets that have come as it [expected](Self::expectation). If any are
+    /// `held` after its last acknowledgement, it is told how many, when the first came, and the latest.
     #[inline(always)]
     pub fn receive_expected(
         &mut self,
-        [count, held]: [u32; 2],
-        ([first, latest], entropy): ([Time; 2], u16),
+        count: u32,
+        held: Option<(u32, Time, (Time, Frame))>,
         design: &NicDesign,
     ) {
-        if count > held {
-            self.bytes = self.bytes.wrapping_add((count - held).wrapping_mul(design.full_bytes));
+        let answered = count - held.map_or(0, |(held, ..)| held);
+        if answered > 0 {
+            self.bytes = self.bytes.wrapping_add(answered * design.full_bytes);
             self.note_acknowledgement();
         }
         self.received.cumulative += count;
-        if held > 0 {
+        if let Some((held, first, (time, latest))) = held {
             self.count(held * design.full_bytes, first);
-            let packet = self.received.cumulative - 1;
-            let sequence = self.recent.first + (packet - self.recent.start);
-            self.held = HeldAck { sequence, packet, entropy, plane: PortId(0), latest, ..self.held };
+            self.hold(&latest, self.received.cumulative - 1, time);
         }
     }
 

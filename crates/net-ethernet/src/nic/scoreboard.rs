@@ -13,6 +13,8 @@ use super::send_queue::SendQueue;
 
 /// So many records need no allocation.
 const FIRST_RECORDS: usize = 4;
+/// And so many need only one.
+const SECOND_RECORDS: usize = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -145,7 +147,7 @@ impl Scoreboard {
 
     #[cold]
     fn grow(&mut self, progress: &Progress) {
-        let length = 2 * self.capacity() as usize;
+        let length = (2 * self.capacity() as usize).max(SECOND_RECORDS);
         let mut records = vec![Record(0); length];
         for packet in progress.unacknowledged..progress.unsent {
             records[packet as usize & (length - 1)] = *self.record(packet);
@@ -168,14 +170,16 @@ impl Scoreboard {
     /// The same for a new packet whose record fits.
     #[inline(always)]
     pub fn send_new(&mut self, progress: &mut Progress, now: Time) {
-        self.note_new(progress.next, now);
+        self.noting_new()(progress.next, now);
         (progress.next, progress.unsent) = (progress.next + 1, progress.next + 1);
     }
 
-    /// Makes the record of such a `packet`.
+    /// What makes the record of such a packet.
     #[inline(always)]
-    pub fn note_new(&mut self, packet: u32, now: Time) {
-        *self.record_mut(packet) = Record::new(now, 1);
+    pub fn noting_new(&mut self) -> impl FnMut(u32, Time) {
+        let ring = self.ring_mut();
+        let mask = ring.len().checked_sub(1).expect("a ring has room");
+        move |packet, now| ring[packet as usize & mask] = Record::new(now, 1)
     }
 
     #[inline(always)]

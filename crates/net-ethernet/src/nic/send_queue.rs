@@ -20,7 +20,7 @@ pub struct SendQueue {
     /// All the packets and bytes that it has been given.
     pub packets: u32,
     pub bytes: u64,
-    parts: PartQueue<Sizes>,
+    parts: PartQueue<Sizes, 1>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
@@ -59,16 +59,16 @@ impl SendQueue {
         self.parts.oldest.span.end() <= end
     }
 
+    /// Whether a `packet` is of its first part, and that is the one that was last looked up.
+    #[inline(always)]
+    pub fn is_in_oldest_part(&self, packet: u32) -> bool {
+        self.recent.first == self.parts.oldest.span.first && self.recent.has_number(packet)
+    }
+
     /// All of its first part but the last packet.
     #[inline(always)]
     pub fn inner_of_oldest(&self) -> Span {
         Span { packets: self.parts.oldest.span.packets - 1, ..self.parts.oldest.span }
-    }
-
-    /// How far sequence numbers are ahead of packets' numbers, in the part that was last looked up.
-    #[inline(always)]
-    pub fn sequence_offset(&self) -> u32 {
-        self.recent.first.wrapping_sub(self.recent.start)
     }
 
     /// Returns the sequence numbers of the first part, and whether it has others. Only then is that one taken out.

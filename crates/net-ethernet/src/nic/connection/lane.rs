@@ -3,7 +3,6 @@
 use warpsim_model::{Impossible, Portable, Random, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
-use warpsim_net_design::congestion::Ack;
 use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 
@@ -44,7 +43,7 @@ impl Connection {
 
     #[inline(always)]
     pub fn sending(&self, me: EndpointId, network: &Network) -> Sending {
-        let (next, offset) = (self.progress.next, self.queue.sequence_offset());
+        let (next, offset) = (self.progress.next, self.queue.likely_number_of(0).wrapping_neg());
         let template = Template::new([me, self.destination], self.class, network.transport.mtu);
         Sending { template, last: Time::ZERO, first: next, next, offset }
     }
@@ -59,7 +58,7 @@ impl Connection {
         design: &NicDesign,
     ) -> Frame {
         if let Recovery::Selective(board) = &mut self.recovery {
-            board.note_new(lane.next, now);
+            board.noting_new()(lane.next, now);
         }
         let rule = (&design.load_balancing, design.entropies);
         let entropy = self.congestion.entropies.next(rule, [now, self.congestion.frozen_until], random);
@@ -80,7 +79,7 @@ impl Connection {
 
     /// Takes the [plain](Frame::is_plain_ack_for) acknowledgement of a packet that is of its first part, and is not the last of that.
     #[inline(always)]
-    pub fn take_plain_ack(
+    pub fn take_ack_in_lane(
         &mut self,
         lane: &Sending,
         stored: &Stored,
@@ -89,26 +88,13 @@ impl Connection {
     ) -> Result<(), Impossible> {
         self.catch_up(lane);
         let ack = &Frame::read(0, &stored.header);
-        let (part, progress) = (self.queue.inner_of_oldest(), &mut self.progress);
+        let part = self.queue.inner_of_oldest();
         let packet = part.start + (ack.sequence - part.first);
-        let bytes = u64::from(ack.running_total().wrapping_sub(progress.arrived_bytes as u32));
-        // Nearly always it is news, and of a packet that was sent once on the present path.
-        let Recovery::Selective(board) = &mut self.recovery else { unreachable!("it is steady") };
-        let is_news =
-            (progress.unacknowledged..progress.unsent).contains(&packet) && bytes <= progress.in_flight();
-        let Some(sent) =
-            board.first_copy_sent(packet, nic.now).filter(|&sent| is_news && sent >= self.profile_taken)
-        else {
-            return self.take_other_ack(stored, packet, nic, network);
-        };
-        board.acknowledge_before(packet + 1);
-        (progress.unacknowledged, progress.arrived_bytes) = (packet + 1, progress.arrived_bytes + bytes);
-        (self.round_trip, _) = (nic.now - sent, self.note_answer(ack, nic));
-        let (round_trip, view) = (Some(self.round_trip), self.view(nic));
-        self.echo(ack, false, round_trip, nic);
-        self.window =
-            self.control(nic).on_ack(&mut self.congestion.control, Ack::new(bytes, false, round_trip), &view);
-        Ok(())
+        if self.take_plain_ack((ack, packet), nic) {
+            Ok(())
+        } else {
+            self.take_other_ack(stored, packet, nic, network)
+        }
     }
 
     #[cold]

@@ -74,7 +74,8 @@ impl Work for Steps<'_, '_> {
                         &mut group.kept,
                         measured,
                     );
-                    counter.count_many(deeds.sends.count_ones(), delivered);
+                    counter.count_sent_many(deeds.sends.count_ones());
+                    counter.count_delivered_many((delivered, Time::ZERO), None::<std::iter::Empty<_>>, cx);
                     latencies.record_all(&measured[..count]);
                 } else {
                     count_singly(deeds, plan, (lanes, group), counter, network, cx);
@@ -157,7 +158,7 @@ fn take_answers(
         kept.last = kept.last.max(now);
         let Some(connection) = &mut lane.connection else { unreachable!("it has a peer") };
         let nic = NicContext { design, me: lane.me, now, waiting_flows: lane.has_turn.into() };
-        connection.take_plain_ack(&lane.sending, ack, nic, network)?;
+        connection.take_ack_in_lane(&lane.sending, ack, nic, network)?;
         if lane.has_turn {
             let allowed = connection.routine_packets().min(1 << 30) as i32 - i32::from(send);
             chunks[nth / WIDTH].state.allowed[nth % WIDTH] = allowed;

@@ -17,7 +17,7 @@ use warpsim_model::{
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
 use warpsim_net_design::nic::NicDesign;
-use warpsim_net_design::wire::frame::Frame;
+use warpsim_net_design::wire::frame::{Frame, Kind};
 use warpsim_net_figures::totals::Tally;
 
 use self::frames::{Outgoing, Steps};
@@ -102,7 +102,7 @@ impl Default for Lane {
             is_measured: false,
             link: Link::default(),
             acks_sent: 0,
-            expectation: Expectation::default(),
+            expectation: Expectation::NOTHING,
             outgoing: Handle::default(),
             incoming: None,
             connection: None,
@@ -230,7 +230,7 @@ impl Lanes {
         let (state, turn) = (&mut chunk.state, sender.ready.only());
         (chunk.peer[place], chunk.source[place], state.allowed[place]) = (NOBODY, NOBODY, 0);
         (lane.incoming, lane.has_turn) = (None, turn.is_some());
-        if let Some(handle) = turn.or(sender.connections.recent())
+        if let Some(handle) = turn.or(sender.connections.recent_handle())
             && let Some(connection) = sender.connections.peek(handle)
             && let Some(steady_until) = connection.steady_until(network)
         {
@@ -246,7 +246,7 @@ impl Lanes {
                 (connection.sending(sender.id, network), handle, until.min(steady_until));
             sender.connections.exchange(handle, &mut lane.connection);
         }
-        if let Some(handle) = receiver.connections.recent()
+        if let Some(handle) = receiver.connections.recent_handle()
             && let Some(connection) = receiver.connections.peek(handle)
             && let Some(expectation) = connection.expectation()
         {
@@ -310,7 +310,13 @@ impl Lanes {
                 count
             };
             let times = [state.first_held[place], state.latest[place]].map(|time| clock.time(time));
-            connection.receive_expected([count, held], (times, lane.entropy), design);
+            let sequence = (state.expected[place] as u32).wrapping_sub(1);
+            let latest = Frame::new(Kind::Data, [connection.peer(), sender.id], sequence, lane.entropy);
+            connection.receive_expected(
+                count,
+                (held > 0).then_some((held, times[0], (times[1], latest))),
+                design,
+            );
             host.bytes_received += u64::from(count) * u64::from(network.transport.mtu);
         }
     }
