@@ -67,9 +67,20 @@ impl Entropies {
         random: &mut Random,
     ) -> u16 {
         if let Self::Reps(cache) = self {
-            return cache.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16);
+            return cache.next(now < frozen_until).unwrap_or_else(|| Self::draw(count, random));
         }
         if let Self::Ecmp = self { 0 } else { self.next_by_other_rule((rule, count), now, random) }
+    }
+
+    /// Whether the next is just a [random one](Self::draw), unless the flow is frozen.
+    #[inline(always)]
+    pub fn will_draw(&self) -> bool {
+        matches!(self, Self::Reps(RepsCache { unused: 0, .. }))
+    }
+
+    #[inline(always)]
+    pub fn draw(count: u32, random: &mut Random) -> u16 {
+        random.below(count.into()) as u16
     }
 
     #[cold]

@@ -193,6 +193,7 @@ impl Frame {
     }
 
     /// The frame as it crosses its next link, with so many `hops` more.
+    #[inline(always)]
     pub fn on_link(&self, input: PortId, hops: u8) -> Self {
         let hops = self.hops().saturating_add(hops.into());
         let waypoint_and_hops = self.waypoint().0 | u32::from(hops) << ID_BITS;
@@ -337,6 +338,17 @@ impl Frame {
     #[inline(always)]
     pub fn set(&mut self, flag: Flag, is_set: bool) {
         self.destination_and_flags |= (flag as u32 * u32::from(is_set)) << ID_BITS;
+    }
+
+    /// All its [flags](Flag).
+    #[inline(always)]
+    pub fn flags(&self) -> u8 {
+        (self.destination_and_flags >> ID_BITS) as u8
+    }
+
+    #[inline(always)]
+    pub fn set_flags(&mut self, flags: u8) {
+        self.destination_and_flags |= u32::from(flags) << ID_BITS;
     }
 
     /// Of a data packet.

@@ -14,16 +14,18 @@
 
 pub mod payoff;
 pub mod rows;
+mod shared;
+pub mod ticket;
 pub mod vector;
 
 use warpsim_model::{Group, Header, Impossible, Kept, LpId, Output, Packets, Portable, Time, Until};
-use warpsim_net_base::ids::{PortId, RouterId};
-use warpsim_net_base::link::LinkKind;
+use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_figures::totals::Tally;
 
 use self::payoff::Payoff;
-use self::rows::{Clock, Rows, Store};
+use self::rows::{Clock, Rows};
+pub use self::shared::Shared;
 use crate::device::Device;
 use crate::model::{Context, EthernetModel, Event};
 use crate::nic::lanes::Lanes;
@@ -40,29 +42,6 @@ pub struct Leaf {
     downlinks: Downlinks,
     lanes: Lanes,
     shared: Shared,
-}
-
-/// What a group's lanes and downlinks have in common.
-#[derive(Portable)]
-pub struct Shared {
-    pub switch: LpId,
-    pub router: RouterId,
-    /// The switch's port to the first NIC.
-    pub first_port: PortId,
-    /// Only NICs with this kind of link have lanes.
-    pub link: LinkKind,
-    /// By NIC: the class of the data that its rows take, if they take any frames.
-    pub classes: Vec<Option<u8>>,
-    pub clock: Clock,
-    /// By kind of frame: those that come to the switch, and those that come to the NICs.
-    pub at_switch: [Rows; 2],
-    pub at_nics: [Rows; 2],
-    pub store: Store,
-    /// A frame's event at the switch is counted as it enters a row, and that at its NIC as it leaves one.
-    pub kept: Kept,
-    pub payoff: Payoff,
-    /// Whether it does without the processor's vectors, so that the check mode covers that too.
-    pub is_plain: bool,
 }
 
 impl Leaf {
@@ -96,7 +75,8 @@ impl Leaf {
             clock: Clock::new(now, up.full.length),
             at_switch,
             at_nics,
-            store: Store::default(),
+            flight: up.full.flight,
+            ids: network.placement.endpoints_at(switch.id).collect(),
             kept: Kept::default(),
             payoff: Payoff::new(insists),
             is_plain: insists && lp.0.count_ones() % 2 == 1,

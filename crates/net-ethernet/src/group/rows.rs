@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Header, Payload, Portable, Time};
-use warpsim_net_design::wire::frame::Frame;
+use warpsim_model::{Portable, Time};
 use warpsim_net_topology::divisor::Divisor;
 
-use super::vector::{Column, Vector, WIDTH};
+use super::ticket::{Ticket, Tickets};
+use super::vector::WIDTH;
 
 /// A time in a group is a number of picoseconds since its origin.
 pub const NEVER: i32 = i32::MAX;
@@ -45,6 +45,12 @@ impl Clock {
         time.0.checked_sub(self.origin.0).map_or(-1, |since| since.min(NEVER as u64) as i32)
     }
 
+    /// The same for a time that may be a little before its origin.
+    #[inline(always)]
+    pub fn read_past(self, time: Time) -> i32 {
+        (time.0.wrapping_sub(self.origin.0) as i32).max(-(Self::LIFE.0 as i32) / 2)
+    }
+
     #[inline(always)]
     pub fn time(self, reading: i32) -> Time {
         Time(self.origin.0.wrapping_add_signed(reading.into()))
@@ -69,79 +75,6 @@ impl Clock {
             let start = number as i32 * length;
             Step { number, start, end: end.min(start + length) }
         })
-    }
-}
-
-/// What vectors see of a frame, or of several.
-#[derive(Clone, Copy, Portable)]
-#[repr(C)]
-pub struct Ticket<T = i32> {
-    /// When it comes, or [`NEVER`] if there is none.
-    pub at: T,
-    /// Its place in the [`Store`].
-    pub id: T,
-    pub sequence: T,
-    /// Its source if it is routine, or a plain acknowledgement; and otherwise [`Ticket::UNUSUAL`].
-    pub source: T,
-}
-
-impl Ticket {
-    pub const UNUSUAL: i32 = -1;
-}
-
-impl<V: Vector> Ticket<V> {
-    /// Those of the first where a `mask` is true.
-    #[inline(always)]
-    pub fn select(mask: V, first: Self, second: Self) -> Self {
-        Self {
-            at: mask.select(first.at, second.at),
-            id: mask.select(first.id, second.id),
-            sequence: mask.select(first.sequence, second.sequence),
-            source: mask.select(first.source, second.source),
-        }
-    }
-}
-
-/// The tickets of as many NICs as a vector has room for, which are a *chunk*.
-#[derive(Clone, Copy, Portable)]
-#[repr(C, align(32))]
-pub struct Tickets(pub Ticket<Column>);
-
-impl Tickets {
-    pub const NONE: Self = Self(Ticket { at: [NEVER; _], id: [0; _], sequence: [0; _], source: [0; _] });
-
-    #[inline(always)]
-    pub fn load<V: Vector>(&self) -> Ticket<V> {
-        let Ticket { at, id, sequence, source } = &self.0;
-        Ticket { at: V::load(at), id: V::load(id), sequence: V::load(sequence), source: V::load(source) }
-    }
-
-    /// Where a `mask` is true.
-    #[inline(always)]
-    pub fn write<V: Vector>(&mut self, mask: V, tickets: Ticket<V>) {
-        mask.write(&mut self.0.at, tickets.at);
-        mask.write(&mut self.0.id, tickets.id);
-        mask.write(&mut self.0.sequence, tickets.sequence);
-        mask.write(&mut self.0.source, tickets.source);
-    }
-
-    /// When the frame of the `nth` NIC of the group comes.
-    #[inline(always)]
-    pub fn time_of(&self, nth: usize) -> i32 {
-        self.0.at[nth % WIDTH]
-    }
-
-    /// Takes that out, and gives its time and its id.
-    #[inline(always)]
-    pub fn take(&mut self, nth: usize) -> (i32, i32) {
-        (std::mem::replace(&mut self.0.at[nth % WIDTH], NEVER), self.0.id[nth % WIDTH])
-    }
-
-    #[inline(always)]
-    pub fn put(&mut self, nth: usize, ticket: Ticket) {
-        let (Ticket { at, id, sequence, source }, nth) = (&mut self.0, nth % WIDTH);
-        (at[nth], id[nth], sequence[nth], source[nth]) =
-            (ticket.at, ticket.id, ticket.sequence, ticket.source);
     }
 }
 
@@ -180,106 +113,9 @@ impl Rows {
             .expect("it has more rows")
     }
 
-    /// For frames that have so long a `flight`.
-    #[inline(always)]
-    pub fn posting(&mut self, flight: Time, clock: Clock) -> Posting<'_> {
-        Posting { clock, flight: flight.0 as i32, rows: self }
-    }
-
     /// Takes out all of a NIC's frames, in no order.
-    pub fn drain(&mut self, nth: usize) -> impl Iterator<Item = (i32, i32)> {
+    pub fn drain(&mut self, nth: usize) -> Vec<Ticket> {
         let tickets = self.tickets[nth / WIDTH..].iter_mut().step_by(self.chunks);
-        tickets.map(move |tickets| tickets.take(nth)).filter(|&(at, _)| at != NEVER)
-    }
-}
-
-/// Finds the rows of frames that are sent.
-pub struct Posting<'a> {
-    pub clock: Clock,
-    flight: i32,
-    rows: &'a mut Rows,
-}
-
-impl Posting<'_> {
-    /// When a frame comes that begins to leave at `start`, and the row of that time.
-    #[inline(always)]
-    pub fn row_for(&mut self, start: i32) -> (i32, &mut [Tickets]) {
-        let at = start + self.flight;
-        (at, self.rows.row(self.clock.step_of(at)))
-    }
-}
-
-/// A frame as it comes to the switch.
-#[derive(Clone, Copy, Portable)]
-#[repr(C, align(8))]
-pub struct Stored {
-    pub header: Header,
-    /// That of its header as it comes to its NIC.
-    pub onward_payload: Payload,
-    pub input: u16,
-    /// While this place is free: the next that is.
-    next: u32,
-}
-
-impl Stored {
-    #[inline(always)]
-    pub fn new(header: Header, input: u16) -> Self {
-        Self { header, onward_payload: Payload::of(&onward(header)), input, next: 0 }
-    }
-
-    #[inline(always)]
-    pub fn frame(&self) -> Frame {
-        Frame::read(self.input, &self.header)
-    }
-
-    /// Its header as it comes to its NIC.
-    #[inline(always)]
-    pub fn onward(&self) -> Header {
-        onward(self.header)
-    }
-}
-
-#[inline(always)]
-fn onward(mut header: Header) -> Header {
-    Frame::through_switch(&header, false)(&mut header);
-    header
-}
-
-/// A frame stays in one place here, while its ticket goes from row to row.
-#[derive(Default, Portable)]
-pub struct Store {
-    frames: Vec<Stored>,
-    free: u32,
-}
-
-impl Store {
-    #[inline(always)]
-    pub fn put(&mut self, Stored { header, onward_payload, input, .. }: Stored) -> i32 {
-        let id = self.free;
-        if id as usize >= self.frames.len() {
-            self.extend();
-        }
-        let place = &mut self.frames[id as usize];
-        (self.free, place.header, place.onward_payload, place.input) =
-            (place.next, header, onward_payload, input);
-        id as i32
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn extend(&mut self) {
-        self.frames.push(Stored { next: self.free + 1, ..Stored::new(Header::default(), 0) });
-    }
-
-    #[inline(always)]
-    pub fn get(&self, id: i32) -> &Stored {
-        &self.frames[id as u32 as usize]
-    }
-
-    #[inline(always)]
-    pub fn take(&mut self, id: i32) -> &Stored {
-        let place = &mut self.frames[id as u32 as usize];
-        place.next = std::mem::replace(&mut self.free, id as u32);
-        place
+        tickets.filter(|tickets| tickets.time_of(nth) != NEVER).map(|tickets| tickets.take(nth)).collect()
     }
 }

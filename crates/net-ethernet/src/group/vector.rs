@@ -33,6 +33,13 @@ pub trait Vector:
     /// Of a mask: a bit for each that is true.
     fn bits(self) -> u8;
 
+    /// The mask that has those.
+    #[inline(always)]
+    fn from_bits(bits: u8) -> Self {
+        let each = Self::load(&[1, 2, 4, 8, 16, 32, 64, 128]);
+        (Self::all(bits.into()) & each).eq(each)
+    }
+
     /// Of a mask: writes `numbers` where it is true.
     #[inline(always)]
     fn write(self, column: &mut Column, numbers: Self) {

@@ -22,7 +22,6 @@ use warpsim_net_design::part::Lane;
 use warpsim_net_design::path::Way;
 use warpsim_net_figures::readings::ConnectionReading;
 
-pub use self::lane::Sending;
 pub use self::seed::Seed;
 pub use self::steady::SteadyLink;
 pub use self::timeouts::{Expiry, Insistence};

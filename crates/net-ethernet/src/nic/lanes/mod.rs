@@ -1,35 +1,38 @@
 //! For speed only: taking the NICs of a [group](crate::group) through the middle of one long message each way, with all in order.
-//! Nothing is then to be decided but when each frame leaves. Vectors do that, a [step] at a time, and tight loops make and take
-//! the [frames].
+//! Nothing is then to be decided but when each frame leaves. Vectors do that, a [step] at a time, and its [bank] makes and takes
+//! the frames.
 //!
 //! A lane is *loaded* once it has found out what its NIC may do with no other decision. It then has that NIC's sending connection,
 //! and all else that changes with each packet. At anything else it stops and is unloaded, the NIC takes the rest of the quantum,
 //! and it is loaded again.
 
-mod frames;
+mod bank;
 mod step;
+mod steps;
 
 use std::ops::Range;
 
 use warpsim_model::{
-    Distribution, Impossible, Inlet, Link, LpId, Output, Packets, Portable, Random, Statistics, Time, Until,
+    Distribution, Impossible, Inlet, Link, LpId, Output, Packets, Payload, Portable, Statistics, Time, Until,
 };
-use warpsim_net_base::ids::EndpointId;
+use warpsim_net_base::ids::{EndpointId, PortId};
 use warpsim_net_design::Network;
 use warpsim_net_design::nic::NicDesign;
-use warpsim_net_design::wire::frame::{Frame, Kind};
+use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 use warpsim_net_figures::totals::Tally;
 
-use self::frames::{Outgoing, Steps};
+use self::bank::{Bank, FURTHEST};
+use self::steps::Steps;
 use self::step::{BANK, Chunk};
-use super::connection::{Connection, Sending};
+use super::connection::Connection;
 use super::counter::Summing;
 use super::endpoint::Endpoint;
 use super::handle::Handle;
 use super::incoming::Expectation;
 use super::table::Listed;
 use crate::group::Shared;
-use crate::group::rows::{ACKS, DATA, NEVER, Ticket};
+use crate::group::rows::{ACKS, Clock, DATA, NEVER};
+use crate::group::ticket::Ticket;
 use crate::group::vector::{self, WIDTH};
 use crate::model::Context;
 use crate::wake_up::wake_at;
@@ -37,97 +40,72 @@ use crate::wake_up::wake_at;
 /// A lane's link is booked no more than so many steps ahead when it is loaded, and one more later, since it receives no faster
 /// than it could send.
 const STEPS_AHEAD: u64 = 2;
-/// No row has room for such a NIC.
-const ELSEWHERE: u16 = u16::MAX;
-/// No ticket has this source.
-const NOBODY: i32 = Ticket::UNUSUAL - 1;
+/// No ticket has this source, since no frame has all flags.
+const NOBODY: i32 = -1;
 
 /// A NIC, its place in its group, and what it shares with the others.
 type Member<'a> = (&'a mut Endpoint, usize, &'a mut Shared);
 
 #[derive(Portable)]
 pub struct Lanes {
-    /// Both are filled up to whole banks.
-    lanes: Vec<Lane>,
-    chunks: Vec<Chunk>,
+    #[expect(clippy::vec_box, reason = "a bank is large")]
+    banks: Vec<Box<Bank>>,
     /// Those of the quantum in hand, or of the last.
     times: Range<Time>,
     counter: Summing,
     /// Of the packets that they have delivered.
     latencies: Distribution,
-    outbox: Vec<Outgoing>,
 }
 
 /// The part of a lane that vectors don't see.
 #[derive(Portable)]
 #[repr(C, align(64))]
 struct Lane {
-    sending: Sending,
-    random: Random,
-    /// Its port at the switch, and its own.
-    uplink: Inlet,
-    inlet: Inlet,
-    me: EndpointId,
-    input: u16,
-    /// That of the latest packet that it has received.
-    entropy: u16,
-    /// The NICs of the group whose rows take its data, and its acknowledgements; or else [`ELSEWHERE`].
-    targets: [u16; 2],
-    is_loaded: bool,
-    /// Whether its connection has packets to send, and whether the latencies of those that it receives count.
-    has_turn: bool,
-    is_measured: bool,
-    link: Link,
+    /// Its connection has been told of the packets that began to leave before this time.
+    told_until: i32,
+    packets_sent: u32,
+    last_sent: Time,
     acks_sent: u32,
+    me: EndpointId,
+    /// The NICs of the group whose rows take its data, and its acknowledgements.
+    targets: [Option<u32>; 2],
     expectation: Expectation,
+    is_loaded: bool,
+    /// Whether its connection has packets to send.
+    has_turn: bool,
+    link: Link,
+    connection: Option<Connection>,
     outgoing: Handle,
     incoming: Option<Handle>,
-    connection: Option<Connection>,
 }
 
 impl Default for Lane {
     fn default() -> Self {
-        let nowhere = Inlet::new(LpId(0), 0);
-        Self {
-            sending: Sending::default(),
-            random: Random::new(0, 0),
-            uplink: nowhere,
-            inlet: nowhere,
-            me: EndpointId(0),
-            input: 0,
-            entropy: 0,
-            targets: [ELSEWHERE; 2],
-            is_loaded: false,
-            has_turn: false,
-            is_measured: false,
-            link: Link::default(),
-            acks_sent: 0,
-            expectation: Expectation::NOTHING,
-            outgoing: Handle::default(),
-            incoming: None,
-            connection: None,
-        }
+        let (told_until, packets_sent, last_sent, acks_sent, targets) = Default::default();
+        let (is_loaded, has_turn, link, connection, outgoing, incoming) = Default::default();
+        let (me, expectation) = (EndpointId(0), Expectation::NOTHING);
+        Self { told_until, packets_sent, last_sent, acks_sent, me, targets, expectation, is_loaded, has_turn, link, connection, outgoing, incoming }
+    }
+}
+
+impl Lane {
+    /// For a `frame` that has no place in a row, and that begins to leave at `start`.
+    #[inline(never)]
+    fn send_by_engine(&self, frame: Frame, [start, flight]: [i32; 2], clock: Clock, cx: &mut Context) {
+        cx.set_time(clock.time(start));
+        cx.send_packet(self.link, frame.input.0, Time(flight as u64), &frame.narrow(), |_| {});
     }
 }
 
 impl Lanes {
     pub fn new(nics: usize, now: Time) -> Self {
-        let count = nics.next_multiple_of(BANK);
-        let (lanes, chunks) =
-            (Vec::from_iter((0..count).map(|_| Lane::default())), vec![Chunk::default(); count / WIDTH]);
-        Self {
-            lanes,
-            chunks,
-            times: now..now,
-            counter: Summing::default(),
-            latencies: Distribution::default(),
-            outbox: Vec::new(),
-        }
+        let banks = (0..nics).step_by(BANK).map(Bank::new).collect();
+        Self { banks, times: now..now, counter: Summing::default(), latencies: Distribution::default() }
     }
 
     #[inline]
     pub fn stop(&mut self, nth: usize) {
-        self.chunks[nth / WIDTH].until[nth % WIDTH] = 0;
+        self.banks[nth / BANK].chunks[nth % BANK / WIDTH].until[nth % WIDTH] = 0;
     }
 
     /// Takes all that are loaded through a quantum, or until they stop.
@@ -149,9 +127,9 @@ impl Lanes {
     pub fn next_stopped(&self, first: usize, group: &Shared) -> Option<usize> {
         let stopped =
             |chunk: &Chunk| chunk.until.iter().rfold(0_u32, |bits, &until| bits << 1 | u32::from(until == 0));
-        let mut words = self.chunks.iter().map(stopped).enumerate().skip(first / WIDTH);
-        let nth = words.find_map(|(number, bits)| {
-            let bits = bits & u32::MAX << first.saturating_sub(number * WIDTH);
+        let nth = (first / WIDTH..group.ids.len().div_ceil(WIDTH)).find_map(|number| {
+            let chunk = &self.banks[number * WIDTH / BANK].chunks[number % (BANK / WIDTH)];
+            let bits = stopped(chunk) & u32::MAX << first.saturating_sub(number * WIDTH);
             (bits != 0).then(|| number * WIDTH + bits.trailing_zeros() as usize)
         });
         nth.filter(|&nth| nth < group.classes.len())
@@ -180,9 +158,9 @@ impl Lanes {
                 nic.work(&mut self.counter, network, cx)?;
             } else if comes < Time::MAX {
                 let frame = if comes == own.0 {
-                    let stored = group.store.take(group.at_nics[own.1].of(step, nth).take(nth).1);
-                    group.kept.add(1, inlet.fingerprint(comes, stored.onward_payload));
-                    let frame = Frame::read(0, &stored.onward());
+                    let ticket = group.at_nics[own.1].of(step, nth).take(nth);
+                    let frame = group.redeem((own.1, nth), ticket, network).on_link(PortId(0), 1);
+                    group.kept.add(1, inlet.fingerprint(comes, Payload::of(&frame.narrow())));
                     (group.kept.last, own) =
                         (group.kept.last.max(comes), first_in_rows((nth, group), &mut step, last));
                     frame
@@ -226,7 +204,8 @@ impl Lanes {
             let taken = (leaf == group.router).then(|| group.classes[place as usize])??;
             class.is_none_or(|class| class == taken).then_some(place as u16)
         };
-        let (lane, chunk, place) = (&mut self.lanes[nth], &mut self.chunks[nth / WIDTH], nth % WIDTH);
+        let (bank, own) = (&mut *self.banks[nth / BANK], nth % BANK);
+ let (lane, chunk, place) = (&mut bank.lanes[own], &mut bank.chunks[own / WIDTH], nth % WIDTH);
         let (state, turn) = (&mut chunk.state, sender.ready.only());
         (chunk.peer[place], chunk.source[place], state.allowed[place]) = (NOBODY, NOBODY, 0);
         (lane.incoming, lane.has_turn) = (None, turn.is_some());
@@ -240,10 +219,17 @@ impl Lanes {
             chunk.answerable[place] = answerable.packets.min(1 << 30) as i32;
             if lane.has_turn {
                 state.allowed[place] = connection.routine_packets().min(1 << 30) as i32;
-                lane.targets[DATA] = target(connection.peer(), Some(connection.class)).unwrap_or(ELSEWHERE);
+                lane.targets[DATA] = target(connection.peer(), Some(connection.class));
             }
-            (lane.sending, lane.outgoing, until) =
-                (connection.sending(sender.id, network), handle, until.min(steady_until));
+            let (sequence, first_entropy) = connection.numbering();
+            (*bank.sequences.at(own), *bank.first_entropies.at(own)) = (sequence.wrapping_sub(1) as i32, first_entropy.into());
+            (lane.outgoing, until) = (handle, until.min(steady_until));
+            bank.drawing |= u64::from(connection.will_draw(now)) << own;
+            if let Some(target) = lane.targets[DATA].filter(|&it| lane.has_turn && it as usize / BANK == nth / BANK) {
+                let shift = target as isize - nth as isize;
+                bank.shift = if bank.shifting == 0 && shift.unsigned_abs() <= FURTHEST { shift } else { bank.shift };
+                bank.shifting |= u64::from(shift == bank.shift) << own;
+            }
             sender.connections.exchange(handle, &mut lane.connection);
         }
         if let Some(handle) = receiver.connections.recent_handle()
@@ -254,17 +240,18 @@ impl Lanes {
                 (connection.peer().0 as i32, expectation.sequence as i32);
             state.countdown[place] = packets_until_ack(expectation.unacknowledged, design);
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
-                (Some(handle), expectation, target(connection.peer(), None).unwrap_or(ELSEWHERE));
-            lane.is_measured = connection.is_measured && window.from() <= now;
+                (Some(handle), expectation, target(connection.peer(), None));
+            bank.measured |= u64::from(connection.is_measured && window.from() <= now) << own;
+            bank.incoming[own].0 = Template::new([connection.peer(), sender.id], group.classes[nth].unwrap_or(0), network.transport.mtu);
             until = if now < window.from() { until.min(window.from()) } else { until };
         }
         (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
         (state.control_run[place], chunk.until[place]) = (port.control_run as i32, clock.read(until).max(1));
         chunk.longest_run[place] = if flows > 0 { design.control_weight.min(1 << 30) as i32 } else { NEVER };
-        (lane.is_loaded, lane.me, lane.random, lane.acks_sent) = (true, sender.id, sender.random, 0);
-        (lane.link, lane.input) = (port.peer, port.peer_port.0);
-        lane.uplink = Inlet::new(group.switch, lane.input);
-        lane.inlet = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
+        (lane.is_loaded, lane.me, lane.link, lane.told_until) = (true, sender.id, port.peer, clock.read(now));
+        (lane.packets_sent, lane.acks_sent, bank.randoms[own]) = (0, 0, sender.random);
+        (*bank.sources.at(own), *bank.extras.at(own)) = (sender.id.0 as i32, Ticket::extra_of(port.peer_port));
+        bank.incoming[own].1 = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
     }
 
     /// Brings a NIC up to date.
@@ -274,24 +261,24 @@ impl Lanes {
         (Endpoint { sender, receiver, host, .. }, nth, group): Member,
         network: &Network,
     ) {
-        let (lane, chunk, place, clock) =
-            (&mut self.lanes[nth], &mut self.chunks[nth / WIDTH], nth % WIDTH, group.clock);
-        chunk.until[place] = 0;
-        if !std::mem::take(&mut lane.is_loaded) {
+        self.stop(nth);
+        let (bank, own, place, clock) = (&mut *self.banks[nth / BANK], nth % BANK, nth % WIDTH, group.clock);
+        if !std::mem::take(&mut bank.lanes[own].is_loaded) {
             return;
         }
-        let (port, state, design) = (&mut sender.ports[0], &chunk.state, network.nic());
-        let (usual, mut packets) = (port.usual(network), 0);
-        if let Some(connection) = &mut lane.connection {
-            connection.catch_up(&lane.sending);
-            packets = lane.sending.sent();
+        bank.catch_up(own, clock.step_of(clock.read(self.times.end) - 1), clock);
+        [bank.drawing, bank.measured, bank.shifting] = [bank.drawing, bank.measured, bank.shifting].map(|bits| bits & !(1 << own));
+        let (lane, state, design) = (&mut bank.lanes[own], &bank.chunks[own / WIDTH].state, network.nic());
+        let (port, packets) = (&mut sender.ports[0], lane.packets_sent);
+        let usual = port.usual(network);
+        if let Some(connection) = &lane.connection {
             if packets > 0 {
                 port.note_data(usual.full.bytes, connection.class);
-                port.data_gone_at = lane.sending.last + usual.full.length;
+                port.data_gone_at = lane.last_sent + usual.full.length;
             }
             sender.connections.exchange(lane.outgoing, &mut lane.connection);
         }
-        (sender.random, port.control_run) = (lane.random, state.control_run[place] as u32);
+        (sender.random, port.control_run) = (bank.randoms[own], state.control_run[place] as u32);
         if state.wake_at[place] != NEVER {
             sender.wake_at = clock.time(state.wake_at[place]);
         }
@@ -311,7 +298,7 @@ impl Lanes {
             };
             let times = [state.first_held[place], state.latest[place]].map(|time| clock.time(time));
             let sequence = (state.expected[place] as u32).wrapping_sub(1);
-            let latest = Frame::new(Kind::Data, [connection.peer(), sender.id], sequence, lane.entropy);
+            let latest = Frame::new(Kind::Data, [connection.peer(), sender.id], sequence, state.latest_extra[place] as u16);
             connection.receive_expected(
                 count,
                 (held > 0).then_some((held, times[0], (times[1], latest))),
@@ -325,8 +312,11 @@ impl Lanes {
     pub fn give_back(&mut self, (nic, nth, group): Member, network: &Network, cx: &mut Context) {
         self.unload((nic, nth, group), network);
         let me = cx.link_to(cx.me());
-        for (at, id) in group.at_nics.iter_mut().flat_map(|rows| rows.drain(nth)) {
-            cx.send_packet(me, 0, group.clock.time(at) - cx.now(), &group.store.take(id).onward(), |_| {});
+        for kind in [DATA, ACKS] {
+            for ticket in group.at_nics[kind].drain(nth) {
+                let header = group.redeem((kind, nth), ticket, network).on_link(PortId(0), 1).narrow();
+                cx.send_packet(me, 0, group.clock.time(ticket.at) - cx.now(), &header, |_| {});
+            }
         }
     }
 

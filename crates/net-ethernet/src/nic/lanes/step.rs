@@ -3,10 +3,11 @@
 
 use warpsim_model::Portable;
 
-use crate::group::rows::{ACKS, DATA, NEVER, Step, Tickets};
+use crate::group::rows::{ACKS, DATA, NEVER, Step};
+use crate::group::ticket::{Ticket, Tickets};
 use crate::group::vector::{Column, Vector, WIDTH};
 
-/// The lanes whose deeds fit in one word are a *bank*.
+/// So many lanes are a [bank](super::bank).
 pub const BANK: usize = u64::BITS as usize;
 
 /// What a step changes.
@@ -22,9 +23,10 @@ pub struct State {
     /// The sequence number that it expects, and how many packets it will have had when the next draws an acknowledgement.
     pub expected: Column,
     pub countdown: Column,
-    /// When the first packet came that it has not acknowledged, and the latest.
+    /// When the first packet came that it has not acknowledged, and the latest; and that one's [extra](Ticket::extra).
     pub first_held: Column,
     pub latest: Column,
+    pub latest_extra: Column,
 }
 
 #[derive(Clone, Default, Portable)]
@@ -64,36 +66,47 @@ pub struct Deeds {
     pub is_answered_first: u64,
 }
 
-/// By kind of frame and by lane: when the one that it sends in a step begins to leave; and when the one that it gets comes, and its id.
+/// By lane: when its packet and its acknowledgement begin to leave in a step; and the ticket of the packet that it gets.
 #[repr(C, align(32))]
 pub struct Plan {
     pub starts: [[i32; BANK]; 2],
-    pub arrivals: [[i32; BANK]; 2],
-    pub ids: [[i32; BANK]; 2],
+    arrivals: [i32; BANK],
+    pub sequences: [i32; BANK],
+    words: [i32; BANK],
+    pub extras: [i32; BANK],
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { starts: [[0; _]; _], arrivals: [[0; _]; _], ids: [[0; _]; _] }
+        Self { starts: [[0; _]; _], arrivals: [0; _], sequences: [0; _], words: [0; _], extras: [0; _] }
     }
 }
 
 impl Plan {
+    /// Its source is left out.
+    #[inline(always)]
+    pub fn packet(&self, nth: usize) -> Ticket {
+        Ticket { at: self.arrivals[nth], sequence: self.sequences[nth], source: 0, word: self.words[nth], extra: self.extras[nth] }
+    }
+
     /// For the chunk that begins with the `first` lane.
     #[inline(always)]
-    fn note<V: Vector>(&mut self, kind: usize, first: usize, [starts, arrivals, ids]: [V; 3]) {
-        self.starts[kind][first..][..WIDTH].copy_from_slice(&starts.column());
-        self.arrivals[kind][first..][..WIDTH].copy_from_slice(&arrivals.column());
-        self.ids[kind][first..][..WIDTH].copy_from_slice(&ids.column());
+    fn note<V: Vector>(&mut self, first: usize, [start, ack_start]: [V; 2], packet: Ticket<V>) {
+        self.starts[DATA][first..][..WIDTH].copy_from_slice(&start.column());
+        self.starts[ACKS][first..][..WIDTH].copy_from_slice(&ack_start.column());
+        self.arrivals[first..][..WIDTH].copy_from_slice(&packet.at.column());
+        self.sequences[first..][..WIDTH].copy_from_slice(&packet.sequence.column());
+        self.words[first..][..WIDTH].copy_from_slice(&packet.word.column());
+        self.extras[first..][..WIDTH].copy_from_slice(&packet.extra.column());
     }
 }
 
 impl Chunk {
-    /// It is the chunk of its bank that has this `number`.
+    /// It is the chunk of its bank that has this `number`. It leaves the acknowledgements in their row.
     #[inline(always)]
     pub fn step<V: Vector>(
         &mut self,
-        [packets, acks]: [&mut Tickets; 2],
+        (packets, acks): (&mut Tickets, &Tickets),
         (step, terms): (Step, &Terms),
         (deeds, plan, number): (&mut Deeds, &mut Plan, usize),
     ) {
@@ -137,10 +150,9 @@ impl Chunk {
         receives.write(&mut it.latest, packet.at);
         self.until = (goes & V::load(&self.until)).column();
         receives.write(&mut packets.0.at, V::all(NEVER));
-        (goes & is_answered).write(&mut acks.0.at, V::all(NEVER));
+        receives.write(&mut it.latest_extra, packet.extra);
         let first = number * WIDTH;
-        plan.note(DATA, first, [start, packet.at, packet.id]);
-        plan.note(ACKS, first, [ack_start, answer.at, answer.id]);
+        plan.note(first, [start, ack_start], packet);
         deeds.sends |= u64::from(sends.bits()) << first;
         deeds.receives |= u64::from(receives.bits()) << first;
         deeds.acknowledges |= u64::from(acknowledges.bits()) << first;
@@ -151,9 +163,10 @@ impl Chunk {
     /// Takes back the last step of one `lane`, and stops it.
     #[cold]
     pub fn undo(&mut self, lane: usize) {
-        let State { wake_at, free_at, control_run, allowed, expected, countdown, first_held, latest } =
+        let State { wake_at, free_at, control_run, allowed, expected, countdown, first_held, latest, latest_extra } =
             &mut self.state;
         let old = &self.before;
+        latest_extra[lane] = old.latest_extra[lane];
         (wake_at[lane], free_at[lane], control_run[lane]) =
             (old.wake_at[lane], old.free_at[lane], old.control_run[lane]);
         (allowed[lane], expected[lane], countdown[lane]) =

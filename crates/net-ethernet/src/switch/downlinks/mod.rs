@@ -8,20 +8,21 @@ mod step;
 
 use std::ops::Range;
 
-use warpsim_model::{Header, Inlet, Packets, Payload, Portable, Time};
+use warpsim_model::{Header, Inlet, Packets, Portable, Time};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_base::link::LinkKind;
 use warpsim_net_design::Network;
-use warpsim_net_design::wire::frame::{Frame, Kind};
+use warpsim_net_design::wire::frame::Frame;
 
-use self::step::{Chunk, DEPTH, Outcome, Places, Terms};
+use self::step::{Chunk, Outcome, Places, Terms};
 use super::Switch;
 use super::control::longest_run;
 use super::derived::needs_care;
 use crate::group::Shared;
 use crate::group::payoff::Patience;
-use crate::group::rows::{ACKS, Clock, DATA, NEVER, Stored, Ticket, Tickets};
+use crate::group::rows::{ACKS, Clock, DATA, NEVER};
+use crate::group::ticket::{Ticket, Tickets};
 use crate::group::vector::{self, Column, Vector, WIDTH, Work};
 use crate::model::Context;
 
@@ -35,8 +36,8 @@ type Member<'a> = (&'a mut Switch, &'a mut Shared);
 pub struct Downlinks {
     chunks: Vec<Chunk>,
     is_loaded: Vec<bool>,
-    /// The frames of this call that are for outputs: their NICs, their times and their turns, and their ids.
-    others: Vec<(usize, Time, u16, i32)>,
+    /// The frames of this call that are for outputs: their NICs, and their times.
+    others: Vec<(usize, Time, Frame)>,
     /// All frames before this time have come.
     reached: Time,
 }
@@ -110,7 +111,7 @@ impl Downlinks {
             is_plain,
         );
         let end = group.clock.read(times.end);
-        self.others.sort_unstable_by(|one, other| other.cmp(one));
+        self.others.sort_unstable_by_key(|&(nth, ..)| std::cmp::Reverse(nth));
         for number in 0..self.chunks.len() {
             let until = self.chunks[number].until;
             if until.iter().fold(false, |is_any, &until| is_any | (until < end)) {
@@ -129,22 +130,15 @@ impl Downlinks {
     fn take_in(&mut self, group: &mut Shared, time: Time, frame: &Frame, network: &Network) -> bool {
         let (leaf, nth) = network.placement.home(frame.destination());
         let (nth, at) = (nth as usize, group.clock.read(time));
-        let Some(&Some(class)) = group.classes.get(nth).filter(|_| leaf == group.router) else {
+        if leaf != group.router || group.classes[nth].is_none() {
             return false;
-        };
-        let (kind, has_usual_size) = match frame.kind() {
-            Kind::Data => (DATA, frame.payload() == network.transport.mtu && frame.class() == class),
-            kind => (ACKS, kind != Kind::Trimmed),
-        };
-        let (id, row) = (
-            group.store.put(Stored::new(frame.narrow(), frame.input.0)),
-            group.at_switch[kind].of(group.clock.step_of(at), nth),
-        );
-        if has_usual_size && row.time_of(nth) == NEVER {
-            row.put(nth, ticket(frame, (time, id), group.clock, network));
-        } else {
-            self.others.push((nth, time, Inlet::turn(time, frame.input.0), id));
-            self.chunks[nth / WIDTH].until[nth % WIDTH] = 0;
+        }
+        match group.ticket_for(frame, (nth, at), network) {
+            Some((kind, ticket)) if group.post((kind, Some(nth as u32)), ticket) => group.note_entry(kind, ticket, frame),
+            _ => {
+                self.others.push((nth, time, *frame));
+                self.chunks[nth / WIDTH].until[nth % WIDTH] = 0;
+            }
         }
         true
     }
@@ -163,19 +157,19 @@ impl Downlinks {
         let (first, id) =
             (self.others.partition_point(|other| other.0 > nth), PortId(group.first_port.0 + nth as u16));
         for step in group.clock.steps(times) {
-            for row in group.at_switch.iter_mut().map(|rows| rows.of(step.number, nth)) {
+            for kind in [DATA, ACKS] {
+                let row = group.at_switch[kind].of(step.number, nth);
                 if row.time_of(nth) < step.end {
-                    let (at, id) = row.take(nth);
-                    let time = group.clock.time(at);
-                    self.others.push((nth, time, Inlet::turn(time, group.store.get(id).input), id));
+                    let ticket = row.take(nth);
+                    self.others.push((nth, group.clock.time(ticket.at), group.redeem((kind, nth), ticket, network)));
                 }
             }
         }
-        self.others[first..].sort_unstable();
+        self.others[first..].sort_unstable_by_key(|&(_, time, frame)| (time, Inlet::turn(time, frame.input.0)));
         group.payoff.general_steps += (self.others.len() - first) as u64;
         let mut output = switch.output(id, network);
-        for (_, time, _, id) in self.others.drain(first..) {
-            output.take(&group.store.take(id).frame(), time, cx);
+        for (_, time, frame) in self.others.drain(first..) {
+ output.take(&frame, time, cx);
             group.kept.last = group.kept.last.max(time);
         }
         output.depart_through(times.end - Time(1), cx);
@@ -190,7 +184,7 @@ impl Downlinks {
         let (queue, full) =
             (&mut queues[usize::from(group.classes[nth].unwrap_or(0))], port.usual(network).full);
         let (count, ahead) = (queue.packets(), full.length * STEPS_AHEAD);
-        let is_plain = count <= DEPTH.min(most_waiting(group.link, network))
+        let is_plain = count <= most_waiting(group.link, network).min(1)
             && [queue.bytes(), port.waiting] == [count as u32 * full.bytes; 2]
             && switch.control.is_empty_at(id)
             && port.free_at <= now + ahead
@@ -199,10 +193,10 @@ impl Downlinks {
             return;
         }
         let (chunk, lane, clock) = (&mut self.chunks[nth / WIDTH], nth % WIDTH, group.clock);
-        for place in &mut chunk.queue[..count] {
-            let frame = queue.first();
-            let id = group.store.put(Stored::new(frame.narrow(), frame.input.0));
-            place.put(nth, Ticket { at: -1, ..ticket(frame, (now, id), clock, network) });
+        if count > 0 {
+            let Some((kind, ticket)) = group.ticket_for(queue.first(), (nth, -1), network) else { return };
+            group.note_entry(kind, ticket, queue.first());
+            chunk.queue.put(nth, ticket);
             queue.pop(full.bytes, totals);
         }
         (port.waiting, port.backlogged, self.is_loaded[nth]) = (0, 0, true);
@@ -238,8 +232,8 @@ impl Downlinks {
             port.data_gone_at = group.clock.time(chunk.data_gone_at[lane]);
             port.note_data(usual.full.bytes, class);
         }
-        for (_, id) in chunk.queue.iter_mut().map(|place| place.take(nth)).filter(|&(at, _)| at != NEVER) {
-            queues[usize::from(class)].push(&group.store.take(id).frame(), usual.full.bytes, totals);
+        if let ticket @ Ticket { at: ..NEVER, .. } = chunk.queue.take(nth) {
+            queues[usize::from(class)].push(&group.redeem((DATA, nth), ticket, network), usual.full.bytes, totals);
             (port.waiting, port.backlogged) = (port.waiting + usual.full.bytes, 1 << class);
         }
     }
@@ -250,26 +244,15 @@ impl Downlinks {
         for nth in 0..group.classes.len() {
             self.unload((switch, group), nth, network);
             switch.plan_departure(PortId(group.first_port.0 + nth as u16));
-            for (at, id) in group.at_switch.iter_mut().flat_map(|rows| rows.drain(nth)) {
-                let (time, frame) = (group.clock.time(at), group.store.take(id));
-                group
-                    .kept
-                    .remove(Inlet::new(cx.me(), frame.input).fingerprint(time, Payload::of(&frame.header)));
-                cx.send_packet(me, frame.input, time - cx.now(), &frame.header, |_| {});
+            for kind in [DATA, ACKS] {
+                for ticket in group.at_switch[kind].drain(nth) {
+                    let (time, frame) = (group.clock.time(ticket.at), group.redeem((kind, nth), ticket, network));
+                    group.kept.remove(ticket.at_switch(cx.me(), time, &frame));
+                    cx.send_packet(me, ticket.input(), time - cx.now(), &frame.narrow(), |_| {});
+                }
             }
         }
     }
-}
-
-/// That of a `frame` of the usual size that comes at a `time`.
-#[inline(always)]
-fn ticket(frame: &Frame, (time, id): (Time, i32), clock: Clock, network: &Network) -> Ticket {
-    let ends @ [source, destination] = [frame.source(), frame.destination()];
-    let is_usual = frame.is_plain_ack_for(destination)
-        || frame.is_routine(ends, network.transport.mtu)
-            && time.0.wrapping_sub(frame.sent().0) < Clock::LIFE.0;
-    let source = if is_usual { source.0 as i32 } else { Ticket::UNUSUAL };
-    Ticket { at: clock.read(time), id, sequence: frame.sequence as i32, source }
 }
 
 /// See [`Terms::most_waiting`].
@@ -305,7 +288,6 @@ impl Work for Steps<'_, '_> {
         let Shared {
             at_switch: [packets_in, acks_in],
             at_nics: [packets_out, acks_out],
-            store,
             clock,
             kept,
             ..
@@ -321,7 +303,7 @@ impl Work for Steps<'_, '_> {
             lengths: [length, usual.ack.length.0 as i32],
             flights,
             second_rows: [0; 2],
-            most_waiting: most_waiting(link, network).min(DEPTH + 1) as i32,
+            most_waiting: most_waiting(link, network).min(2) as i32,
             quiet: quiet(switch),
             longest_run: run_after(usual.full.bytes, network),
             control_backlog: limits.control_backlog.min(Clock::LIFE).0 as i32,
@@ -339,7 +321,7 @@ impl Work for Steps<'_, '_> {
                     packets_out: [&mut early[nth], &mut late[nth]],
                     acks_out: [&mut first[nth], &mut second[nth], &mut third[nth]],
                 };
-                let settle = |ties, rows: [&Tickets; 2]| settle(ties, rows, *clock, |id| store.get(id).input);
+                let settle = |ties, rows: [&Tickets; 2]| settle(ties, rows, *clock);
                 let Outcome { last: latest, records, record_times, record_lengths } =
                     chunk.step::<V>(places, (step, terms), settle);
                 last = last.max(latest);
@@ -367,10 +349,10 @@ impl Work for Steps<'_, '_> {
 /// See [`Chunk::step`].
 #[cold]
 #[inline(never)]
-fn settle(ties: u8, [packets, acks]: [&Tickets; 2], clock: Clock, input_of: impl Fn(i32) -> u16) -> Column {
+fn settle(ties: u8, [packets, acks]: [&Tickets; 2], clock: Clock) -> Column {
     let mut mask = [0; WIDTH];
     for lane in bits(ties.into()).map(|lane| lane as usize) {
-        let turn = |row: &Tickets| Inlet::turn(clock.time(row.time_of(lane)), input_of(row.0.id[lane]));
+        let turn = |row: &Tickets| Inlet::turn(clock.time(row.time_of(lane)), row.get(lane).input());
         mask[lane] = -i32::from(turn(packets) < turn(acks));
     }
     mask

@@ -3,17 +3,15 @@
 
 use warpsim_model::Portable;
 
-use crate::group::rows::{NEVER, Step, Ticket, Tickets};
+use crate::group::rows::{NEVER, Step};
+use crate::group::ticket::{Ticket, Tickets};
 use crate::group::vector::{Column, Vector};
-
-/// So many packets can wait from one step to the next.
-pub const DEPTH: usize = 1;
 
 #[derive(Clone, Portable)]
 #[repr(C, align(32))]
 pub struct Chunk {
-    /// The first is the oldest.
-    pub queue: [Tickets; DEPTH],
+    /// One packet can wait from one step to the next.
+    pub queue: Tickets,
     /// It may take what happens before this time. That is zero once it has stopped.
     pub until: Column,
     /// Those of its [port](crate::port::Port).
@@ -31,7 +29,7 @@ pub struct Chunk {
 
 impl Chunk {
     pub const STOPPED: Self = Self {
-        queue: [Tickets::NONE; DEPTH],
+        queue: Tickets::NONE,
         until: [0; _],
         free_at: [0; _],
         data_gone_at: [0; _],
@@ -85,7 +83,7 @@ impl Chunk {
         (step, terms): (Step, &Terms),
         settle: impl FnOnce(u8, [&Tickets; 2]) -> Column,
     ) -> Outcome<V> {
-        let (never, zero, one, end) = (V::all(NEVER), V::all(0), V::all(1), V::all(step.end));
+        let (never, one, end) = (V::all(NEVER), V::all(1), V::all(step.end));
         let (length, ack_length) = (V::all(terms.lengths[0]), V::all(terms.lengths[1]));
         let (comes, ack_comes) = (V::load(&packets_in.0.at), V::load(&acks_in.0.at));
         let ties = (comes.lt(end) & comes.eq(ack_comes)).bits();
@@ -95,24 +93,18 @@ impl Chunk {
         (new.at, ack.at) = (has_new.select(new.at, never), has_ack.select(ack.at, never));
         let is_new_first = new.at.lt(ack.at) | V::load(&wins_tie);
 
-        // The newcomer takes the first free place in the line.
-        let (mut line, mut waiting, mut is_next) = ([new; DEPTH + 1], zero, !zero);
-        for (place, old) in line.iter_mut().zip(&self.queue) {
-            let is_taken = V::load(&old.0.at).lt(never);
-            *place = Ticket::select(is_next & !is_taken, new, old.load());
-            (waiting, is_next) = (waiting - is_taken, is_taken);
-        }
-        line[DEPTH].at = is_next.select(new.at, never);
-        let (head, free_at) = (line[0], V::load(&self.free_at));
+        let (old, free_at) = (self.queue.load::<V>(), V::load(&self.free_at));
+        let has_old = old.at.lt(never);
+        let (head, has_two) = (Ticket::select(has_old, old, new), has_old & has_new);
 
-        let (unhindered, has_come) = (free_at.max(head.at), zero.lt(waiting) | is_new_first);
+        let (unhindered, has_come) = (free_at.max(head.at), has_old | is_new_first);
         let is_ack_first = has_ack & !(unhindered.lt(ack.at) | unhindered.eq(ack.at) & has_come);
         let early_start = free_at.max(ack.at);
         let start = is_ack_first.select((early_start + ack_length).max(head.at), unhindered);
         let (leaves, gone_at) = (start.lt(end), start + length);
         let ack_start = is_ack_first.select(early_start, gone_at);
         let booked = has_ack.select(ack_start + ack_length, free_at).max(leaves.select(gone_at, free_at));
-        let joined = has_new & (waiting + one + (leaves & !new.at.lt(start)));
+        let joined = has_new & (one - has_old + (leaves & !new.at.lt(start)));
 
         // A run of control packets begins anew when data leaves, and when that finds the queue empty.
         let (run, is_alone) = (V::load(&self.control_run), has_new & joined.lt(one + one));
@@ -136,7 +128,7 @@ impl Chunk {
         let ack_may_go = (head.at.eq(never) | run.lt(V::load(&self.longest_run)))
             & backlog.lt(V::all(terms.control_backlog))
             & ack_start.lt(V::all(step.start) + length + length);
-        let goes = !(stops | has_ack & !ack_may_go | line[DEPTH].at.lt(never) & !leaves);
+        let goes = !(stops | has_ack & !ack_may_go | has_two & !leaves);
 
         for (row, mask) in packets_out.into_iter().zip(packet_rows) {
             row.write(goes & mask, Ticket { at: arrival, ..head });
@@ -144,9 +136,7 @@ impl Chunk {
         for (row, mask) in acks_out.into_iter().zip(ack_rows) {
             row.write(goes & mask, Ticket { at: ack_arrival, ..ack });
         }
-        for (nth, place) in self.queue.iter_mut().enumerate() {
-            place.write(goes, Ticket::select(leaves, line[nth + 1], line[nth]));
-        }
+        self.queue.write(goes & (leaves | !has_old), Ticket { at: (leaves & !has_old).select(never, new.at), ..new });
         let (has_new, has_ack, leaves) = (goes & has_new, goes & has_ack, goes & leaves);
         has_new.write(&mut packets_in.0.at, never);
         has_ack.write(&mut acks_in.0.at, never);
