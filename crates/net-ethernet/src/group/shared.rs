@@ -51,8 +51,14 @@ impl Shared {
 
     /// The kind and the ticket of a `frame` for the `nth` NIC, if it fits in one.
     #[inline(always)]
-    pub fn ticket_for(&self, frame: &Frame, (nth, at): (usize, i32), network: &Network) -> Option<(usize, Ticket)> {
-        let (kind, ticket) = (if frame.kind() == Kind::Data { DATA } else { ACKS }, Ticket::of(frame, at, self.clock));
+    pub fn ticket_for(
+        &self,
+        frame: &Frame,
+        (nth, at): (usize, i32),
+        network: &Network,
+    ) -> Option<(usize, Ticket)> {
+        let (kind, ticket) =
+            (if frame.kind() == Kind::Data { DATA } else { ACKS }, Ticket::of(frame, at, self.clock));
         (self.frame((kind, nth), ticket, network).narrow() == frame.narrow()).then_some((kind, ticket))
     }
 

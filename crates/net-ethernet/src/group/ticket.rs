@@ -31,8 +31,13 @@ impl Ticket {
     /// That of a `frame`, as far as it fits.
     #[inline(always)]
     pub fn of(frame: &Frame, at: i32, clock: Clock) -> Self {
-        let word = if frame.kind() == Kind::Data { clock.read_past(frame.sent()) } else { frame.running_total() as i32 };
-        let extra = i32::from(frame.entropy) | Self::extra_of(frame.input) | i32::from(frame.hops()) << HOPS_SHIFT;
+        let word = if frame.kind() == Kind::Data {
+            clock.read_past(frame.sent())
+        } else {
+            frame.running_total() as i32
+        };
+        let extra =
+            i32::from(frame.entropy) | Self::extra_of(frame.input) | i32::from(frame.hops()) << HOPS_SHIFT;
         let source = (frame.source().0 | u32::from(frame.flags()) << FLAGS_SHIFT) as i32;
         Self { at, sequence: frame.sequence as i32, source, word, extra }
     }
@@ -107,12 +112,19 @@ impl<V: Vector> Ticket<V> {
 pub struct Tickets(pub Ticket<Column>);
 
 impl Tickets {
-    pub const NONE: Self = Self(Ticket { at: [NEVER; _], sequence: [0; _], source: [0; _], word: [0; _], extra: [0; _] });
+    pub const NONE: Self =
+        Self(Ticket { at: [NEVER; _], sequence: [0; _], source: [0; _], word: [0; _], extra: [0; _] });
 
     #[inline(always)]
     pub fn load<V: Vector>(&self) -> Ticket<V> {
         let Ticket { at, sequence, source, word, extra } = &self.0;
-        Ticket { at: V::load(at), sequence: V::load(sequence), source: V::load(source), word: V::load(word), extra: V::load(extra) }
+        Ticket {
+            at: V::load(at),
+            sequence: V::load(sequence),
+            source: V::load(source),
+            word: V::load(word),
+            extra: V::load(extra),
+        }
     }
 
     /// Where a `mask` is true.
@@ -134,7 +146,13 @@ impl Tickets {
     #[inline(always)]
     pub fn get(&self, nth: usize) -> Ticket {
         let (Ticket { at, sequence, source, word, extra }, nth) = (&self.0, nth % WIDTH);
-        Ticket { at: at[nth], sequence: sequence[nth], source: source[nth], word: word[nth], extra: extra[nth] }
+        Ticket {
+            at: at[nth],
+            sequence: sequence[nth],
+            source: source[nth],
+            word: word[nth],
+            extra: extra[nth],
+        }
     }
 
     #[inline(always)]

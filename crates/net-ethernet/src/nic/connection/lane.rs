@@ -34,7 +34,11 @@ impl Connection {
     /// That entropy, whether or not it is.
     #[inline(always)]
     pub fn next_entropy(&mut self, now: Time, random: &mut Random, design: &NicDesign) -> u16 {
-        self.congestion.entropies.next((&design.load_balancing, design.entropies), [now, self.congestion.frozen_until], random)
+        self.congestion.entropies.next(
+            (&design.load_balancing, design.entropies),
+            [now, self.congestion.frozen_until],
+            random,
+        )
     }
 
     /// [Routine](Self::send_routine) packets have begun to leave at these `times`. If there are any, it returns their number and the last.
@@ -55,15 +59,30 @@ impl Connection {
 
     /// Takes the [plain](Frame::is_plain_ack_for) acknowledgement of a packet that is of its first part, and is not the last of that.
     #[inline(always)]
-    pub fn take_ack_in_lane(&mut self, ack: Frame, nic: NicContext, network: &Network) -> Result<(), Impossible> {
+    pub fn take_ack_in_lane(
+        &mut self,
+        ack: Frame,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
         let part = self.queue.inner_of_oldest();
         let packet = part.start + (ack.sequence - part.first);
-        if self.take_plain_ack((&ack, packet), nic) { Ok(()) } else { self.take_other_ack(ack, packet, nic, network) }
+        if self.take_plain_ack((&ack, packet), nic) {
+            Ok(())
+        } else {
+            self.take_other_ack(ack, packet, nic, network)
+        }
     }
 
     #[cold]
     #[inline(never)]
-    fn take_other_ack(&mut self, ack: Frame, packet: u32, nic: NicContext, network: &Network) -> Result<(), Impossible> {
+    fn take_other_ack(
+        &mut self,
+        ack: Frame,
+        packet: u32,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<(), Impossible> {
         self.on_answer((&ack, Kind::Ack), packet, nic, network)
     }
 }

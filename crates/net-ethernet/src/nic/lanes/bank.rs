@@ -103,9 +103,14 @@ impl Bank {
     /// Tells a lane's connection of the packets that it has sent, up to those of a `step`.
     #[inline(always)]
     pub fn catch_up(&mut self, nth: usize, step: usize, clock: Clock) {
-        let Lane { connection: Some(connection), told_until, packets_sent, last_sent, .. } = &mut self.lanes[nth] else { return };
+        let Lane { connection: Some(connection), told_until, packets_sent, last_sent, .. } =
+            &mut self.lanes[nth]
+        else {
+            return;
+        };
         let from = *told_until;
-        let starts = (clock.step_of(from)..step + 1).map(|step| self.log[step % LOGGED][nth / WIDTH][nth % WIDTH]);
+        let starts =
+            (clock.step_of(from)..step + 1).map(|step| self.log[step % LOGGED][nth / WIDTH][nth % WIDTH]);
         let sent = connection.note_sent(starts.filter(|&start| start >= from).map(|start| clock.time(start)));
         *told_until = from.max(step as i32 * clock.step_length());
         if let Some((count, last)) = sent {
@@ -130,7 +135,13 @@ impl Bank {
     /// Has `some` lanes take their acknowledgements. If they `send` after that, it returns those whose packets have turned out not
     /// to be routine.
     #[inline(never)]
-    pub fn take_answers(&mut self, (some, send): (u64, bool), step: Step, group: &mut Shared, network: &Network) -> Result<u64, Impossible> {
+    pub fn take_answers(
+        &mut self,
+        (some, send): (u64, bool),
+        step: Step,
+        group: &mut Shared,
+        network: &Network,
+    ) -> Result<u64, Impossible> {
         let (clock, mut hindered) = (group.clock, 0);
         for nth in each(some) {
             self.catch_up(nth, step.number, clock);
@@ -140,7 +151,8 @@ impl Bank {
             group.kept.add(1, self.incoming[nth].1.fingerprint(now, Payload::of(&ack.narrow())));
             group.kept.last = group.kept.last.max(now);
             let Some(connection) = &mut lane.connection else { unreachable!("it has a peer") };
-            let nic = NicContext { design: network.nic(), me: lane.me, now, waiting_flows: lane.has_turn.into() };
+            let nic =
+                NicContext { design: network.nic(), me: lane.me, now, waiting_flows: lane.has_turn.into() };
             connection.take_ack_in_lane(ack, nic, network)?;
             if lane.has_turn {
                 let allowed = connection.routine_packets().min(1 << 30) as i32 - i32::from(send);
@@ -169,14 +181,23 @@ impl Bank {
 
     /// Has `some` lanes send a packet, which has this `flight`. Returns those whose packets vectors could not put in their rows.
     #[inline(always)]
-    pub fn send<V: Vector>(&mut self, some: u64, plan: &Plan, (step, flight): (Step, i32), group: &mut Shared) -> u64 {
+    pub fn send<V: Vector>(
+        &mut self,
+        some: u64,
+        plan: &Plan,
+        (step, flight): (Step, i32),
+        group: &mut Shared,
+    ) -> u64 {
         for (number, starts) in plan.starts[DATA].as_chunks().0.iter().enumerate() {
             let (sends, place) = (V::from_bits((some >> (number * WIDTH)) as u8), FURTHEST + number * WIDTH);
             sends.write(&mut self.log[step.number % LOGGED][number], V::load(starts));
             *self.starts.column(place) = *starts;
             *self.sequences.column(place) = (V::load(self.sequences.column(place)) - sends).column();
         }
-        let (row, shift) = (step.number + group.clock.step_of(flight), self.shift.clamp(-(FURTHEST as isize), FURTHEST as isize));
+        let (row, shift) = (
+            step.number + group.clock.step_of(flight),
+            self.shift.clamp(-(FURTHEST as isize), FURTHEST as isize),
+        );
         let second = V::all((row as i32 + 1) * group.clock.step_length());
         let [early, late] = group.at_switch[DATA].rows(row);
         let (early, late) = (&mut early[self.first / WIDTH..], &mut late[self.first / WIDTH..]);
@@ -196,18 +217,37 @@ impl Bank {
 
     /// Those of the last packets of one lane or of several, whose numbers it can `read`.
     #[inline(always)]
-    fn tickets<T>(&mut self, read: impl Fn(&mut Padded) -> T, all: impl Fn(i32) -> T, flight: i32) -> Ticket<T>
+    fn tickets<T>(
+        &mut self,
+        read: impl Fn(&mut Padded) -> T,
+        all: impl Fn(i32) -> T,
+        flight: i32,
+    ) -> Ticket<T>
     where
         T: Copy + std::ops::BitAnd<Output = T> + std::ops::Add<Output = T>,
     {
-        let (start, entropy) = (read(&mut self.starts), read(&mut self.first_entropies) + read(&mut self.entropies));
+        let (start, entropy) =
+            (read(&mut self.starts), read(&mut self.first_entropies) + read(&mut self.entropies));
         let extra = (entropy & all(u16::MAX.into())) + read(&mut self.extras);
-        Ticket { at: start + all(flight), sequence: read(&mut self.sequences), source: read(&mut self.sources), word: start, extra }
+        Ticket {
+            at: start + all(flight),
+            sequence: read(&mut self.sequences),
+            source: read(&mut self.sources),
+            word: start,
+            extra,
+        }
     }
 
     /// Sends the rest of those packets one by one.
     #[inline(never)]
-    pub fn send_singly(&mut self, some: u64, flight: i32, group: &mut Shared, network: &Network, cx: &mut Context) {
+    pub fn send_singly(
+        &mut self,
+        some: u64,
+        flight: i32,
+        group: &mut Shared,
+        network: &Network,
+        cx: &mut Context,
+    ) {
         for nth in each(some) {
             let ticket = self.tickets(|column| *column.at(nth), |number| number, flight);
             let lane = &self.lanes[nth];
@@ -220,7 +260,14 @@ impl Bank {
     }
 
     #[inline(never)]
-    pub fn acknowledge(&mut self, some: u64, plan: &Plan, (flight, full_bytes): (i32, u32), group: &mut Shared, cx: &mut Context) {
+    pub fn acknowledge(
+        &mut self,
+        some: u64,
+        plan: &Plan,
+        (flight, full_bytes): (i32, u32),
+        group: &mut Shared,
+        cx: &mut Context,
+    ) {
         for nth in each(some) {
             let (lane, start, sequence) = (&mut self.lanes[nth], plan.starts[ACKS][nth], plan.sequences[nth]);
             let word = lane.expectation.bytes_through(sequence as u32, full_bytes) as i32;
@@ -239,12 +286,21 @@ impl Bank {
     /// Counts both events of the packets that `some` lanes get. Returns their sums, and how many of their latencies it has put among
     /// the `measured` ones.
     #[inline(never)]
-    pub fn receive(&self, some: u64, plan: &Plan, (switch, clock, flight): (LpId, Clock, Time), kept: &mut Kept, measured: &mut [u32; BANK]) -> (Deliveries, usize) {
+    pub fn receive(
+        &self,
+        some: u64,
+        plan: &Plan,
+        (switch, clock, flight): (LpId, Clock, Time),
+        kept: &mut Kept,
+        measured: &mut [u32; BANK],
+    ) -> (Deliveries, usize) {
         let (mut digest, mut delivered, mut count) = (0_u128, Deliveries::default(), 0);
         for nth in each(some) {
             let ((template, inlet), ticket) = (self.incoming[nth], plan.packet(nth));
             let (time, sent) = (clock.time(ticket.at), clock.time(ticket.word));
-            let frame = template.frame(ticket.sequence as u32, ticket.entropy(), sent).on_link(PortId(0), ticket.hops());
+            let frame = template
+                .frame(ticket.sequence as u32, ticket.entropy(), sent)
+                .on_link(PortId(0), ticket.hops());
             let onward = Payload::of(&frame.on_link(PortId(0), 1).narrow());
             let at_switch = ticket.at_switch(switch, Time(sent.0.wrapping_add(flight.0)), &frame);
             digest = digest.wrapping_add(at_switch).wrapping_add(inlet.fingerprint(time, onward));

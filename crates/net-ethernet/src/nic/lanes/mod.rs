@@ -22,8 +22,8 @@ use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 use warpsim_net_figures::totals::Tally;
 
 use self::bank::{Bank, FURTHEST};
-use self::steps::Steps;
 use self::step::{BANK, Chunk};
+use self::steps::Steps;
 use super::connection::Connection;
 use super::counter::Summing;
 use super::endpoint::Endpoint;
@@ -84,7 +84,21 @@ impl Default for Lane {
         let (told_until, packets_sent, last_sent, acks_sent, targets) = Default::default();
         let (is_loaded, has_turn, link, connection, outgoing, incoming) = Default::default();
         let (me, expectation) = (EndpointId(0), Expectation::NOTHING);
-        Self { told_until, packets_sent, last_sent, acks_sent, me, targets, expectation, is_loaded, has_turn, link, connection, outgoing, incoming }
+        Self {
+            told_until,
+            packets_sent,
+            last_sent,
+            acks_sent,
+            me,
+            targets,
+            expectation,
+            is_loaded,
+            has_turn,
+            link,
+            connection,
+            outgoing,
+            incoming,
+        }
     }
 }
 
@@ -202,10 +216,10 @@ impl Lanes {
         let target = |peer: EndpointId, class: Option<u8>| {
             let (leaf, place) = network.placement.home(peer);
             let taken = (leaf == group.router).then(|| group.classes[place as usize])??;
-            class.is_none_or(|class| class == taken).then_some(place as u16)
+            class.is_none_or(|class| class == taken).then_some(place)
         };
         let (bank, own) = (&mut *self.banks[nth / BANK], nth % BANK);
- let (lane, chunk, place) = (&mut bank.lanes[own], &mut bank.chunks[own / WIDTH], nth % WIDTH);
+        let (lane, chunk, place) = (&mut bank.lanes[own], &mut bank.chunks[own / WIDTH], nth % WIDTH);
         let (state, turn) = (&mut chunk.state, sender.ready.only());
         (chunk.peer[place], chunk.source[place], state.allowed[place]) = (NOBODY, NOBODY, 0);
         (lane.incoming, lane.has_turn) = (None, turn.is_some());
@@ -222,12 +236,16 @@ impl Lanes {
                 lane.targets[DATA] = target(connection.peer(), Some(connection.class));
             }
             let (sequence, first_entropy) = connection.numbering();
-            (*bank.sequences.at(own), *bank.first_entropies.at(own)) = (sequence.wrapping_sub(1) as i32, first_entropy.into());
+            (*bank.sequences.at(own), *bank.first_entropies.at(own)) =
+                (sequence.wrapping_sub(1) as i32, first_entropy.into());
             (lane.outgoing, until) = (handle, until.min(steady_until));
             bank.drawing |= u64::from(connection.will_draw(now)) << own;
-            if let Some(target) = lane.targets[DATA].filter(|&it| lane.has_turn && it as usize / BANK == nth / BANK) {
+            if let Some(target) =
+                lane.targets[DATA].filter(|&it| lane.has_turn && it as usize / BANK == nth / BANK)
+            {
                 let shift = target as isize - nth as isize;
-                bank.shift = if bank.shifting == 0 && shift.unsigned_abs() <= FURTHEST { shift } else { bank.shift };
+                bank.shift =
+                    if bank.shifting == 0 && shift.unsigned_abs() <= FURTHEST { shift } else { bank.shift };
                 bank.shifting |= u64::from(shift == bank.shift) << own;
             }
             sender.connections.exchange(handle, &mut lane.connection);
@@ -242,7 +260,11 @@ impl Lanes {
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
                 (Some(handle), expectation, target(connection.peer(), None));
             bank.measured |= u64::from(connection.is_measured && window.from() <= now) << own;
-            bank.incoming[own].0 = Template::new([connection.peer(), sender.id], group.classes[nth].unwrap_or(0), network.transport.mtu);
+            bank.incoming[own].0 = Template::new(
+                [connection.peer(), sender.id],
+                group.classes[nth].unwrap_or(0),
+                network.transport.mtu,
+            );
             until = if now < window.from() { until.min(window.from()) } else { until };
         }
         (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
@@ -250,7 +272,8 @@ impl Lanes {
         chunk.longest_run[place] = if flows > 0 { design.control_weight.min(1 << 30) as i32 } else { NEVER };
         (lane.is_loaded, lane.me, lane.link, lane.told_until) = (true, sender.id, port.peer, clock.read(now));
         (lane.packets_sent, lane.acks_sent, bank.randoms[own]) = (0, 0, sender.random);
-        (*bank.sources.at(own), *bank.extras.at(own)) = (sender.id.0 as i32, Ticket::extra_of(port.peer_port));
+        (*bank.sources.at(own), *bank.extras.at(own)) =
+            (sender.id.0 as i32, Ticket::extra_of(port.peer_port));
         bank.incoming[own].1 = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
     }
 
@@ -267,7 +290,8 @@ impl Lanes {
             return;
         }
         bank.catch_up(own, clock.step_of(clock.read(self.times.end) - 1), clock);
-        [bank.drawing, bank.measured, bank.shifting] = [bank.drawing, bank.measured, bank.shifting].map(|bits| bits & !(1 << own));
+        [bank.drawing, bank.measured, bank.shifting] =
+            [bank.drawing, bank.measured, bank.shifting].map(|bits| bits & !(1 << own));
         let (lane, state, design) = (&mut bank.lanes[own], &bank.chunks[own / WIDTH].state, network.nic());
         let (port, packets) = (&mut sender.ports[0], lane.packets_sent);
         let usual = port.usual(network);
@@ -298,7 +322,12 @@ impl Lanes {
             };
             let times = [state.first_held[place], state.latest[place]].map(|time| clock.time(time));
             let sequence = (state.expected[place] as u32).wrapping_sub(1);
-            let latest = Frame::new(Kind::Data, [connection.peer(), sender.id], sequence, state.latest_extra[place] as u16);
+            let latest = Frame::new(
+                Kind::Data,
+                [connection.peer(), sender.id],
+                sequence,
+                state.latest_extra[place] as u16,
+            );
             connection.receive_expected(
                 count,
                 (held > 0).then_some((held, times[0], (times[1], latest))),

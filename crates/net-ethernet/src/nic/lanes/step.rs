@@ -86,7 +86,13 @@ impl Plan {
     /// Its source is left out.
     #[inline(always)]
     pub fn packet(&self, nth: usize) -> Ticket {
-        Ticket { at: self.arrivals[nth], sequence: self.sequences[nth], source: 0, word: self.words[nth], extra: self.extras[nth] }
+        Ticket {
+            at: self.arrivals[nth],
+            sequence: self.sequences[nth],
+            source: 0,
+            word: self.words[nth],
+            extra: self.extras[nth],
+        }
     }
 
     /// For the chunk that begins with the `first` lane.
@@ -163,8 +169,17 @@ impl Chunk {
     /// Takes back the last step of one `lane`, and stops it.
     #[cold]
     pub fn undo(&mut self, lane: usize) {
-        let State { wake_at, free_at, control_run, allowed, expected, countdown, first_held, latest, latest_extra } =
-            &mut self.state;
+        let State {
+            wake_at,
+            free_at,
+            control_run,
+            allowed,
+            expected,
+            countdown,
+            first_held,
+            latest,
+            latest_extra,
+        } = &mut self.state;
         let old = &self.before;
         latest_extra[lane] = old.latest_extra[lane];
         (wake_at[lane], free_at[lane], control_run[lane]) =

@@ -42,15 +42,27 @@ impl Work for Steps<'_, '_> {
                 bank.keep_log(step, clock);
                 let mut deeds = find_deeds::<V>(bank, (step, terms), plan, group);
                 if deeds.is_answered_first != 0 {
-                    let hindered = bank.take_answers((deeds.is_answered_first, true), step, group, network)?;
+                    let hindered =
+                        bank.take_answers((deeds.is_answered_first, true), step, group, network)?;
                     undo(hindered, (&mut deeds, plan), bank, step, group);
                 }
                 bank.choose_entropies(deeds.sends, plan, clock, network.nic());
                 let left = bank.send::<V>(deeds.sends, plan, (step, flight), group);
                 bank.send_singly(left, flight, group, network, cx);
                 bank.acknowledge(deeds.acknowledges, plan, (ack_flight, usual.full.bytes), group, cx);
-                bank.take_answers((deeds.is_answered & !deeds.is_answered_first, false), step, group, network)?;
-                let (delivered, count) = bank.receive(deeds.receives, plan, (group.switch, clock, usual.full.flight), &mut group.kept, measured);
+                bank.take_answers(
+                    (deeds.is_answered & !deeds.is_answered_first, false),
+                    step,
+                    group,
+                    network,
+                )?;
+                let (delivered, count) = bank.receive(
+                    deeds.receives,
+                    plan,
+                    (group.switch, clock, usual.full.flight),
+                    &mut group.kept,
+                    measured,
+                );
                 if period.start <= span.start && span.end <= period.end {
                     counter.count_sent_many(deeds.sends.count_ones());
                     counter.count_delivered_many((delivered, Time::ZERO), None::<std::iter::Empty<_>>, cx);
@@ -58,7 +70,8 @@ impl Work for Steps<'_, '_> {
                 } else {
                     count_singly(deeds, plan, (bank, group), counter, network, cx);
                 }
-                let frames = deeds.sends.count_ones() + deeds.receives.count_ones() + deeds.is_answered.count_ones();
+                let frames =
+                    deeds.sends.count_ones() + deeds.receives.count_ones() + deeds.is_answered.count_ones();
                 group.payoff.steps_in_lanes += u64::from(frames);
             }
         }
@@ -67,7 +80,12 @@ impl Work for Steps<'_, '_> {
 }
 
 #[inline(always)]
-fn find_deeds<V: Vector>(bank: &mut Bank, step: (Step, &Terms), plan: &mut Plan, group: &mut Shared) -> Deeds {
+fn find_deeds<V: Vector>(
+    bank: &mut Bank,
+    step: (Step, &Terms),
+    plan: &mut Plan,
+    group: &mut Shared,
+) -> Deeds {
     let ([packets, acks], first, mut deeds) = (&mut group.at_nics, bank.first / WIDTH, Deeds::default());
     let (packets, acks) = (&mut packets.row(step.0.number)[first..], &acks.row(step.0.number)[first..]);
     for nth in 0..bank.chunks.len().min(packets.len()).min(acks.len()) {
@@ -86,22 +104,35 @@ fn undo(some: u64, (deeds, plan): (&mut Deeds, &Plan), bank: &mut Bank, step: St
             group.at_nics[DATA].of(step.number, bank.first + nth).0.at[nth % WIDTH] = plan.packet(nth).at;
         }
     }
-    (deeds.sends, deeds.receives, deeds.acknowledges) = (deeds.sends & !some, deeds.receives & !some, deeds.acknowledges & !some);
+    (deeds.sends, deeds.receives, deeds.acknowledges) =
+        (deeds.sends & !some, deeds.receives & !some, deeds.acknowledges & !some);
 }
 
 /// For a step that lies near the edge of an interval or of the measuring window.
 #[cold]
 #[inline(never)]
-fn count_singly(deeds: Deeds, plan: &Plan, (bank, group): (&Bank, &Shared), counter: &mut impl Counter, network: &Network, cx: &mut Context) {
+fn count_singly(
+    deeds: Deeds,
+    plan: &Plan,
+    (bank, group): (&Bank, &Shared),
+    counter: &mut impl Counter,
+    network: &Network,
+    cx: &mut Context,
+) {
     for nth in each(deeds.sends) {
         cx.set_time(group.clock.time(plan.starts[DATA][nth]));
         counter.count_sent(network, cx);
     }
     for nth in each(deeds.receives) {
-        let (ticket, payload, measured) = (plan.packet(nth), network.transport.mtu, bank.measured >> nth & 1 == 1);
+        let (ticket, payload, measured) =
+            (plan.packet(nth), network.transport.mtu, bank.measured >> nth & 1 == 1);
         let (time, hops) = (group.clock.time(ticket.at), u16::from(ticket.hops()) + 1);
         let latency = time - group.clock.time(ticket.word);
         cx.set_time(time);
-        counter.count_delivered(Delivery { time, latency, payload, hops, link: group.link, leg: Leg::Direct, measured }, network, cx);
+        counter.count_delivered(
+            Delivery { time, latency, payload, hops, link: group.link, leg: Leg::Direct, measured },
+            network,
+            cx,
+        );
     }
 }

@@ -134,7 +134,9 @@ impl Downlinks {
             return false;
         }
         match group.ticket_for(frame, (nth, at), network) {
-            Some((kind, ticket)) if group.post((kind, Some(nth as u32)), ticket) => group.note_entry(kind, ticket, frame),
+            Some((kind, ticket)) if group.post((kind, Some(nth as u32)), ticket) => {
+                group.note_entry(kind, ticket, frame)
+            }
             _ => {
                 self.others.push((nth, time, *frame));
                 self.chunks[nth / WIDTH].until[nth % WIDTH] = 0;
@@ -161,15 +163,20 @@ impl Downlinks {
                 let row = group.at_switch[kind].of(step.number, nth);
                 if row.time_of(nth) < step.end {
                     let ticket = row.take(nth);
-                    self.others.push((nth, group.clock.time(ticket.at), group.redeem((kind, nth), ticket, network)));
+                    self.others.push((
+                        nth,
+                        group.clock.time(ticket.at),
+                        group.redeem((kind, nth), ticket, network),
+                    ));
                 }
             }
         }
-        self.others[first..].sort_unstable_by_key(|&(_, time, frame)| (time, Inlet::turn(time, frame.input.0)));
+        self.others[first..]
+            .sort_unstable_by_key(|&(_, time, frame)| (time, Inlet::turn(time, frame.input.0)));
         group.payoff.general_steps += (self.others.len() - first) as u64;
         let mut output = switch.output(id, network);
         for (_, time, frame) in self.others.drain(first..) {
- output.take(&frame, time, cx);
+            output.take(&frame, time, cx);
             group.kept.last = group.kept.last.max(time);
         }
         output.depart_through(times.end - Time(1), cx);
@@ -232,8 +239,13 @@ impl Downlinks {
             port.data_gone_at = group.clock.time(chunk.data_gone_at[lane]);
             port.note_data(usual.full.bytes, class);
         }
-        if let ticket @ Ticket { at: ..NEVER, .. } = chunk.queue.take(nth) {
-            queues[usize::from(class)].push(&group.redeem((DATA, nth), ticket, network), usual.full.bytes, totals);
+        if chunk.queue.time_of(nth) != NEVER {
+            let ticket = chunk.queue.take(nth);
+            queues[usize::from(class)].push(
+                &group.redeem((DATA, nth), ticket, network),
+                usual.full.bytes,
+                totals,
+            );
             (port.waiting, port.backlogged) = (port.waiting + usual.full.bytes, 1 << class);
         }
     }
@@ -246,7 +258,8 @@ impl Downlinks {
             switch.plan_departure(PortId(group.first_port.0 + nth as u16));
             for kind in [DATA, ACKS] {
                 for ticket in group.at_switch[kind].drain(nth) {
-                    let (time, frame) = (group.clock.time(ticket.at), group.redeem((kind, nth), ticket, network));
+                    let (time, frame) =
+                        (group.clock.time(ticket.at), group.redeem((kind, nth), ticket, network));
                     group.kept.remove(ticket.at_switch(cx.me(), time, &frame));
                     cx.send_packet(me, ticket.input(), time - cx.now(), &frame.narrow(), |_| {});
                 }
@@ -286,11 +299,7 @@ impl Work for Steps<'_, '_> {
         let Self { chunks, switch, group, times, network, cx } = self;
         let (link, first_port) = (group.link, group.first_port);
         let Shared {
-            at_switch: [packets_in, acks_in],
-            at_nics: [packets_out, acks_out],
-            clock,
-            kept,
-            ..
+            at_switch: [packets_in, acks_in], at_nics: [packets_out, acks_out], clock, kept, ..
         } = &mut **group;
         let (usual, limits) = (network.transits.usual(link, false), network.ethernet().switch.limits(link));
         let (interval, length) = (switch.records.interval_from(times.start, network), clock.step_length());

@@ -136,7 +136,10 @@ impl Chunk {
         for (row, mask) in acks_out.into_iter().zip(ack_rows) {
             row.write(goes & mask, Ticket { at: ack_arrival, ..ack });
         }
-        self.queue.write(goes & (leaves | !has_old), Ticket { at: (leaves & !has_old).select(never, new.at), ..new });
+        self.queue.write(
+            goes & (leaves | !has_old),
+            Ticket { at: (leaves & !has_old).select(never, new.at), ..new },
+        );
         let (has_new, has_ack, leaves) = (goes & has_new, goes & has_ack, goes & leaves);
         has_new.write(&mut packets_in.0.at, never);
         has_ack.write(&mut acks_in.0.at, never);
