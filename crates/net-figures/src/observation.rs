@@ -167,6 +167,12 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
+    /// So many full `packets`, of which the `last` came at that time.
+    #[inline(always)]
+    pub fn new(packets: u32, hops: u32, [latency_sum, latency_max]: [u64; 2], last: Time) -> Self {
+        Self { packets, hops: hops.into(), latency_sum, latency_max, last, ..Self::default() }
+    }
+
     #[inline(always)]
     pub fn add(&mut self, last: Time, latency: Time, hops: u16) {
         self.merge(Self {

@@ -15,7 +15,7 @@ use crate::panics::catch;
 use crate::{Digest, Totals};
 
 /// So many packets that a group keeps are as much work as one event.
-const KEPT_PER_EVENT: usize = 4;
+const KEPT_PER_EVENT: usize = 2;
 
 pub(super) struct Groups<M: Model> {
     /// In the order of their LPs.

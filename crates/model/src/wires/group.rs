@@ -109,10 +109,16 @@ impl Inlet {
 
     /// What a packet that comes to it at some `time` adds to the [digest](Kept::digest).
     #[inline(always)]
-    pub fn fingerprint(self, time: Time, Payload(payload): Payload) -> u128 {
-        let address: Address = zerocopy::transmute!(self.0);
-        let [first, second] = address.at(time).factors(time, payload);
+    pub fn fingerprint(self, time: Time, payload: Payload) -> u128 {
+        let [first, second] = self.factors(time, payload);
         u128::from(first) * u128::from(second)
+    }
+
+    /// The two factors of that.
+    #[inline(always)]
+    pub fn factors(self, time: Time, Payload(payload): Payload) -> [u64; 2] {
+        let address: Address = zerocopy::transmute!(self.0);
+        address.at(time).factors(time, payload)
     }
 
     /// The packets that come to an LP at one `time` do so in the order of their turns.

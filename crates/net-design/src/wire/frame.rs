@@ -452,36 +452,23 @@ impl Frame {
 
 /// What the [routine](Frame::is_routine) packets of one connection have in common.
 #[derive(Clone, Copy, Default, Portable)]
-pub struct Template {
-    /// The first two words of a frame.
-    ends: u64,
-    payload: u16,
-}
+pub struct Template(u64);
 
 impl Template {
     #[inline(always)]
-    pub fn new(ends: [EndpointId; 2], class: u8, payload: u32) -> Self {
+    pub fn new(ends: [EndpointId; 2], class: u8) -> Self {
         let mut frame = Frame::new(Kind::Data, ends, 0, 0);
-        frame.set_data(class, payload, Time::ZERO);
-        Self {
-            ends: zerocopy::transmute!([frame.source_and_kind, frame.destination_and_flags]),
-            payload: frame.payload_or_offset,
-        }
+        frame.set_data(class, 0, Time::ZERO);
+        Self(zerocopy::transmute!([frame.source_and_kind, frame.destination_and_flags]))
     }
 
     #[inline(always)]
-    pub fn frame(self, sequence: u32, entropy: u16, Time(time_or_map): Time) -> Frame {
-        let ([source_and_kind, destination_and_flags], payload_or_offset) =
-            (zerocopy::transmute!(self.ends), self.payload);
-        Frame {
-            source_and_kind,
-            destination_and_flags,
-            time_or_map,
-            sequence,
-            entropy,
-            payload_or_offset,
-            ..Frame::new_zeroed()
-        }
+    pub fn frame(self, sequence: u32, entropy: u16, (payload, sent): (u32, Time)) -> Frame {
+        let [source_and_kind, destination_and_flags] = zerocopy::transmute!(self.0);
+        let mut frame =
+            Frame { source_and_kind, destination_and_flags, sequence, entropy, ..Frame::new_zeroed() };
+        frame.set_data(0, payload, sent);
+        frame
     }
 }
 

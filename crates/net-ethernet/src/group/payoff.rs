@@ -1,6 +1,6 @@
 //! When a leaf and its NICs run as a group. That changes no result.
 //!
-//! A group gives every NIC a turn in every quantum, and its general steps cost a little more. So a switch gathers one when it sees
+//! A group takes every NIC through every step, and what it leaves to the general code costs more. So a switch gathers one when it sees
 //! many routine packets go between its NICs, and waits longer after each one that did not pay.
 
 use warpsim_model::{Packets, Portable};
@@ -10,10 +10,11 @@ const FRAMES_BETWEEN_LOOKS: usize = 4;
 const MOST_DOUBLINGS: u8 = 10;
 /// A group is judged after so many quanta.
 const TRIAL: u32 = 16;
-/// What one of a lane's steps saves, and what a general step and a NIC's turn lose, in tens of instructions.
-const SAVED: i64 = 35;
-const LOST_BY_STEP: i64 = 30;
-const LOST_BY_TURN: i64 = 20;
+/// In tens of instructions: what is saved by a packet that a lane sends or takes, and lost by one that the general code does; and
+/// what a step of time costs, by itself and for each NIC.
+const SAVED: i64 = 32;
+const LOST_GENERALLY: i64 = 30;
+const LOST_BY_STEP: [i64; 2] = [100, 11];
 /// The same for gathering and disbanding a group, for each NIC.
 const LOST_BY_GATHERING: i64 = 400;
 
@@ -35,7 +36,7 @@ impl Patience {
     /// Says whether a group is likely to pay, if so many of the `frames` for so many `nics` are `routine`.
     pub fn look(&mut self, [routine, frames]: [usize; 2], nics: usize) -> bool {
         self.frames_until_look = if nics == 0 { u32::MAX } else { (FRAMES_BETWEEN_LOOKS * nics) as u32 };
-        4 * routine >= nics.max(8) && 2 * routine > frames
+        2 * routine >= nics.max(16) && 2 * routine > frames
     }
 
     /// Takes note of a group of so many `nics` that has ended.
@@ -51,8 +52,9 @@ impl Patience {
 #[derive(Default, Portable)]
 pub struct Payoff {
     /// In the present trial.
-    pub steps_in_lanes: u64,
-    pub general_steps: u64,
+    pub frames_in_lanes: u64,
+    pub general_frames: u64,
+    pub steps: u64,
     quanta: u32,
     /// In the earlier ones.
     total: i64,
@@ -66,8 +68,8 @@ impl Payoff {
     }
 
     fn of_trial(&self, nics: usize) -> i64 {
-        let turns = i64::from(self.quanta) * nics as i64;
-        SAVED * self.steps_in_lanes as i64 - LOST_BY_STEP * self.general_steps as i64 - LOST_BY_TURN * turns
+        let for_steps = self.steps as i64 * (LOST_BY_STEP[0] + LOST_BY_STEP[1] * nics as i64);
+        SAVED * self.frames_in_lanes as i64 - LOST_GENERALLY * self.general_frames as i64 - for_steps
     }
 
     /// After each quantum.

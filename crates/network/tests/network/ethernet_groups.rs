@@ -68,6 +68,11 @@ fn groups_keep_most_frames_of_a_ring_and_few_of_other_traffic() {
     assert!(share("traffic = [{ kind = 'uniform', size = '3kB', messages = 500, load = 0.5 }]") < 0.02);
 }
 
+#[test]
+fn the_check_mode_finds_nothing_wrong_with_groups() {
+    Study::whole(RINGS).with("topology.children = [12, 2]\ntraffic = [{ kind = 'allreduce', algorithm = 'ring', size = '600kB' }]").check();
+}
+
 /// Some keys of a scenario in which long messages stay on their leaves, with whatever may disturb them.
 pub fn draw_keys(random: &mut Random) -> Vec<String> {
     let mut pick = |choices: &[&str]| choices[random.below(choices.len() as u64) as usize].to_owned();

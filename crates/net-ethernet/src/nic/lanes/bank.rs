@@ -2,7 +2,8 @@
 //!
 //! A packet touches only the bank's columns. Its connection hears of it with the next acknowledgement.
 
-use warpsim_model::{Impossible, Inlet, Kept, LpId, Payload, Portable, Random, Time};
+use warpsim_model::kernel::Products;
+use warpsim_model::{Impossible, Inlet, LpId, Payload, Portable, Random, Time};
 use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
@@ -57,7 +58,8 @@ pub struct Bank {
     pub extras: Padded,
     pub randoms: [Random; BANK],
     /// What the packets that it receives have in common, and its NIC's port.
-    pub incoming: [(Template, Inlet); BANK],
+    pub templates: [Template; BANK],
+    pub inlets: [Inlet; BANK],
     /// By step: when its packet began to leave, if it sent one, and otherwise some earlier time.
     log: [[Column; BANK / WIDTH]; LOGGED],
     /// A bit for each lane that will [draw](Entropies::draw) its next entropy, whose packets' latencies count, and whose packets
@@ -89,7 +91,8 @@ impl Bank {
             first_entropies: none,
             extras: none,
             randoms: [Random::new(0, 0); _],
-            incoming: [(Template::default(), Inlet::new(LpId(0), 0)); _],
+            templates: [Template::default(); _],
+            inlets: [Inlet::new(LpId(0), 0); _],
             log: [[[-1; _]; _]; _],
             drawing: 0,
             measured: 0,
@@ -148,7 +151,7 @@ impl Bank {
             let ticket = group.at_nics[ACKS].of(step.number, self.first + nth).take(nth);
             let (lane, now) = (&mut self.lanes[nth], clock.time(ticket.at));
             let ack = ticket.ack(lane.me).on_link(PortId(0), 1);
-            group.kept.add(1, self.incoming[nth].1.fingerprint(now, Payload::of(&ack.narrow())));
+            group.kept.add(1, self.inlets[nth].fingerprint(now, Payload::of(&ack.narrow())));
             group.kept.last = group.kept.last.max(now);
             let Some(connection) = &mut lane.connection else { unreachable!("it has a peer") };
             let nic =
@@ -283,34 +286,32 @@ impl Bank {
         }
     }
 
-    /// Counts both events of the packets that `some` lanes get. Returns their sums, and how many of their latencies it has put among
-    /// the `measured` ones.
-    #[inline(never)]
-    pub fn receive(
-        &self,
-        some: u64,
-        plan: &Plan,
-        (switch, clock, flight): (LpId, Clock, Time),
-        kept: &mut Kept,
-        measured: &mut [u32; BANK],
-    ) -> (Deliveries, usize) {
-        let (mut digest, mut delivered, mut count) = (0_u128, Deliveries::default(), 0);
-        for nth in each(some) {
-            let ((template, inlet), ticket) = (self.incoming[nth], plan.packet(nth));
+    /// Counts both events of the packets that `some` lanes get, and returns their sums. The compiler makes vectors of its loop.
+    #[inline(always)]
+    pub fn receive(&self, some: u64, plan: &Plan, group: &mut Shared, payload: u32) -> Deliveries {
+        let (&mut Shared { switch, clock, flight, .. }, mut digest) = (&mut *group, Products::default());
+        let (mut hops, mut sum, mut most, mut last) = (0, 0, 0, 0);
+        for nth in 0..BANK {
+            let (ticket, mask) = (plan.packet(nth), (some >> nth & 1).wrapping_neg());
             let (time, sent) = (clock.time(ticket.at), clock.time(ticket.word));
-            let frame = template
-                .frame(ticket.sequence as u32, ticket.entropy(), sent)
-                .on_link(PortId(0), ticket.hops());
-            let onward = Payload::of(&frame.on_link(PortId(0), 1).narrow());
-            let at_switch = ticket.at_switch(switch, Time(sent.0.wrapping_add(flight.0)), &frame);
-            digest = digest.wrapping_add(at_switch).wrapping_add(inlet.fingerprint(time, onward));
-            let latency = (ticket.at - ticket.word) as u32;
-            delivered.add(time, Time(latency.into()), u16::from(ticket.hops()) + 1);
-            measured[count % BANK] = latency;
-            count += (self.measured >> nth & 1) as usize;
+            let frame = self.templates[nth].frame(ticket.sequence as u32, ticket.entropy(), (payload, sent));
+            let [at_switch, at_nic] = [0, 1].map(
+                #[inline(always)]
+                |more| Payload::of(&frame.on_link(PortId(0), ticket.hops() + more).narrow()),
+            );
+            let [one, other] =
+                Inlet::new(switch, ticket.input()).factors(Time(sent.0.wrapping_add(flight.0)), at_switch);
+            digest.add([one & mask, other]);
+            let [one, other] = self.inlets[nth].factors(time, at_nic);
+            digest.add([one & mask, other]);
+            let latency = ticket.at.wrapping_sub(ticket.word) as u32 & mask as u32;
+            (sum, most, last) =
+                (sum + u64::from(latency), latency.max(most), (ticket.at & mask as i32).max(last));
+            hops += (u32::from(ticket.hops()) + 1) & mask as u32;
         }
-        kept.add(2 * u64::from(some.count_ones()), digest);
-        kept.last = kept.last.max(delivered.last);
-        (delivered, count)
+        let last = if some == 0 { Time::ZERO } else { clock.time(last) };
+        group.kept.add(2 * u64::from(some.count_ones()), digest.total());
+        group.kept.last = group.kept.last.max(last);
+        Deliveries::new(some.count_ones(), hops, [sum, most.into()], last)
     }
 }

@@ -189,7 +189,7 @@ impl Lanes {
                 }
                 break;
             }
-            group.payoff.general_steps += 1;
+            group.payoff.general_frames += 1;
         }
         // The run must know of some event that is far ahead, or it would take the next ones one by one.
         if nic.sender.timers.alarm() != alarm {
@@ -248,7 +248,7 @@ impl Lanes {
                     if bank.shifting == 0 && shift.unsigned_abs() <= FURTHEST { shift } else { bank.shift };
                 bank.shifting |= u64::from(shift == bank.shift) << own;
             }
-            sender.connections.exchange(handle, &mut lane.connection);
+            lane.connection = sender.connections.place_of(handle).take();
         }
         if let Some(handle) = receiver.connections.recent_handle()
             && let Some(connection) = receiver.connections.peek(handle)
@@ -260,11 +260,8 @@ impl Lanes {
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
                 (Some(handle), expectation, target(connection.peer(), None));
             bank.measured |= u64::from(connection.is_measured && window.from() <= now) << own;
-            bank.incoming[own].0 = Template::new(
-                [connection.peer(), sender.id],
-                group.classes[nth].unwrap_or(0),
-                network.transport.mtu,
-            );
+            bank.templates[own] =
+                Template::new([connection.peer(), sender.id], group.classes[nth].unwrap_or(0));
             until = if now < window.from() { until.min(window.from()) } else { until };
         }
         (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
@@ -274,7 +271,7 @@ impl Lanes {
         (lane.packets_sent, lane.acks_sent, bank.randoms[own]) = (0, 0, sender.random);
         (*bank.sources.at(own), *bank.extras.at(own)) =
             (sender.id.0 as i32, Ticket::extra_of(port.peer_port));
-        bank.incoming[own].1 = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
+        bank.inlets[own] = Inlet::new(LpId(group.switch.0 + 1 + nth as u32), 0);
     }
 
     /// Brings a NIC up to date.
@@ -300,7 +297,7 @@ impl Lanes {
                 port.note_data(usual.full.bytes, connection.class);
                 port.data_gone_at = lane.last_sent + usual.full.length;
             }
-            sender.connections.exchange(lane.outgoing, &mut lane.connection);
+            *sender.connections.place_of(lane.outgoing) = lane.connection.take();
         }
         (sender.random, port.control_run) = (bank.randoms[own], state.control_run[place] as u32);
         if state.wake_at[place] != NEVER {

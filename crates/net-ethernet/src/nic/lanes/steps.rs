@@ -36,6 +36,7 @@ impl Work for Steps<'_, '_> {
         };
         let (plan, measured) = (&mut Plan::default(), &mut [0; BANK]);
         for step in clock.steps(times) {
+            group.payoff.steps += 1;
             let span = clock.time(step.start).max(times.start)..clock.time(step.end);
             let period = counter.period_of(span.start, network, cx);
             for bank in banks.iter_mut() {
@@ -56,23 +57,26 @@ impl Work for Steps<'_, '_> {
                     group,
                     network,
                 )?;
-                let (delivered, count) = bank.receive(
-                    deeds.receives,
-                    plan,
-                    (group.switch, clock, usual.full.flight),
-                    &mut group.kept,
-                    measured,
-                );
+                let is_any = deeds.receives != 0;
+                let delivered = if is_any {
+                    bank.receive(deeds.receives, plan, group, network.transport.mtu)
+                } else {
+                    Default::default()
+                };
                 if period.start <= span.start && span.end <= period.end {
                     counter.count_sent_many(deeds.sends.count_ones());
                     counter.count_delivered_many((delivered, Time::ZERO), None::<std::iter::Empty<_>>, cx);
-                    latencies.record_all(&measured[..count]);
+                    let some = deeds.receives & bank.measured;
+                    for (count, nth) in each(some).enumerate() {
+                        measured[count % BANK] = (plan.packet(nth).at - plan.packet(nth).word) as u32;
+                    }
+                    latencies.record_all(&measured[..some.count_ones() as usize]);
                 } else {
                     count_singly(deeds, plan, (bank, group), counter, network, cx);
                 }
                 let frames =
                     deeds.sends.count_ones() + deeds.receives.count_ones() + deeds.is_answered.count_ones();
-                group.payoff.steps_in_lanes += u64::from(frames);
+                group.payoff.frames_in_lanes += u64::from(frames);
             }
         }
         Ok(())

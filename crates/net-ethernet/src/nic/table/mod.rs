@@ -181,10 +181,10 @@ impl<C: Listed, S> Table<C, S> {
         self.at(slot)
     }
 
-    /// Lends a connection out, or takes it back. Nothing else may be done in between.
+    /// Where a connection lies, so that it can be lent out. Nothing else may be done until it is back.
     #[inline(always)]
-    pub fn exchange(&mut self, handle: Handle, other: &mut Option<C>) {
-        std::mem::swap(&mut self.slots[handle.slot as usize].connection, other);
+    pub fn place_of(&mut self, handle: Handle) -> &mut Option<C> {
+        &mut self.slots[handle.slot as usize].connection
     }
 
     /// That of the [recent](Self::recent) one, if that is still there.

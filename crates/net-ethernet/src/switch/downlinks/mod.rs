@@ -22,7 +22,7 @@ use super::derived::needs_care;
 use crate::group::Shared;
 use crate::group::payoff::Patience;
 use crate::group::rows::{ACKS, Clock, DATA, NEVER};
-use crate::group::ticket::{Ticket, Tickets};
+use crate::group::ticket::Tickets;
 use crate::group::vector::{self, Column, Vector, WIDTH, Work};
 use crate::model::Context;
 
@@ -173,7 +173,7 @@ impl Downlinks {
         }
         self.others[first..]
             .sort_unstable_by_key(|&(_, time, frame)| (time, Inlet::turn(time, frame.input.0)));
-        group.payoff.general_steps += (self.others.len() - first) as u64;
+        group.payoff.general_frames += (self.others.len() - first) as u64;
         let mut output = switch.output(id, network);
         for (_, time, frame) in self.others.drain(first..) {
             output.take(&frame, time, cx);
