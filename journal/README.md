@@ -60,7 +60,8 @@ Some things that the entries take for granted:
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
-- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, four loops for a ring, and why there are no vectors over NICs.
+- [A leaf and its NICs as a group](leaf-groups.md): frames that skip the calendar, lanes by vectors, four designs for them, and why a ring is still not five times as fast.
+- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, and four loops for a ring.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.

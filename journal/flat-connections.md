@@ -82,7 +82,7 @@ We guessed 200 instructions each time, and were wrong for the same reason. A cal
 The kept one states the plain case a second time, in about 150 lines, for 5% over the first loop. The handler never takes it, so the reference checks it: 10,000 small random scenarios had the same totals
 and the same state in every LP at a random cut. No stretch begins that has time for fewer than three packets.
 
-**Vectors over NICs were not built.** The prototype that takes 9 ns a packet keeps a leaf and its 64 NICs in columns, and passes frames between them as rows. Here a NIC is an LP, whose frames come from the calendar and go back
+**Vectors over NICs were not built then.** [Groups](leaf-groups.md) have them now. The prototype that takes 9 ns a packet keeps a leaf and its 64 NICs in columns, and passes frames between them as rows. Here a NIC is an LP, whose frames come from the calendar and go back
 there one by one, and whose congestion control may be a user's. Lanes would have to gather and scatter all that they use. Even a NIC that cost nothing would leave 60% of the time, so five times needs the leaf and its NICs
 in one LP, with no calendar between them.
 
