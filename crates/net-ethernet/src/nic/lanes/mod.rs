@@ -48,7 +48,6 @@ type Member<'a> = (&'a mut Endpoint, usize, &'a mut Shared);
 
 #[derive(Portable)]
 pub struct Lanes {
-    #[expect(clippy::vec_box, reason = "a bank is large")]
     banks: Vec<Box<Bank>>,
     /// Those of the quantum in hand, or of the last.
     times: Range<Time>,
