@@ -48,6 +48,8 @@ Some things that the entries take for granted:
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
+- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
+- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
@@ -62,6 +64,7 @@ Some things that the entries take for granted:
 - [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
 - [A leaf and its NICs as a group](leaf-groups.md): frames that skip the calendar, lanes by vectors, four designs for them, and why a ring is still not five times as fast.
 - [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, and four loops for a ring.
+- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
@@ -179,6 +182,7 @@ Some things that the entries take for granted:
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
 - [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
+- [Version 35](version-35.md): fewer timers for short messages.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.

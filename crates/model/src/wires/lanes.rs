@@ -2,33 +2,46 @@
 //!
 //! A *lane* has two *tracks*, such as one for data and one for control, which are sorted apart.
 
-use super::packets::{Packet, packet_of};
-use crate::kernel::{Arrival, Stub, sort_track};
+use std::ops::Range;
+
+use super::packets::{Packet, PacketRoom, packet_of};
+use crate::kernel::{Arrival, Stub, sort_tracks};
 use crate::{Packets, Time};
 
-/// A track has room for so many packets. It is odd, so that tracks fall into different sets of the cache.
-const ROOM: usize = 17;
-/// With more lanes than this for each packet, it is quicker to mark those that have any than to look at all.
-const SPARSE: usize = 1;
+/// A track has room for so many packets. That is an odd number of cache lines, so that tracks fall into all sets of the cache.
+const ROOM: usize = 24;
 
-/// A worker's memory for [`Lanes`].
+/// A worker's memory for [`Lanes`]. A lane's tracks are numbered twice its own number, and one more.
 #[derive(Default)]
 pub(super) struct LaneRoom {
-    /// By lane and track.
-    counts: Vec<[u32; 2]>,
-    stubs: Vec<[[Stub; ROOM]; 2]>,
-    /// A bit for each lane that has packets.
+    /// By track.
+    counts: Vec<u32>,
+    stubs: Vec<[Stub; ROOM]>,
+    /// The tracks that have packets, and a bit for each of their lanes.
+    listed: Vec<u32>,
     used: Vec<u64>,
-    /// The packets for which their tracks had no room, by the numbers of those; and then all of one lane's.
+    /// The packets for which their tracks had no room, by the numbers of those; and then all of such tracks' packets.
     overflow: Vec<(usize, Stub)>,
-    long: [Vec<Stub>; 2],
+    long: Vec<Stub>,
+    /// Each of those tracks, and where its packets begin.
+    long_starts: Vec<(usize, usize)>,
 }
 
 /// Packets that have been [dealt out](Packets::deal).
 pub struct Lanes<'a> {
     arrivals: &'a [Arrival],
     base: Time,
-    room: &'a mut LaneRoom,
+    counts: &'a [[u32; 2]],
+    stubs: &'a [[[Stub; ROOM]; 2]],
+    room: &'a LaneRoom,
+}
+
+/// The packets of one of a lane's tracks, in their order.
+#[derive(Clone, Copy)]
+pub struct Track<'a> {
+    arrivals: &'a [Arrival],
+    base: Time,
+    stubs: &'a [Stub],
 }
 
 impl Packets<'_> {
@@ -40,32 +53,27 @@ impl Packets<'_> {
         lanes: usize,
         mut lane_of: impl FnMut(Packet) -> Option<(u16, bool)>,
     ) -> Option<Lanes<'_>> {
-        let (arrivals, base, room) = (self.arrivals, self.base, &mut self.room.as_mut()?.lanes);
+        let (arrivals, base, PacketRoom { lanes: room, length, .. }) =
+            (self.arrivals, self.base, &mut **self.room.as_mut()?);
         room.clear(lanes);
-        let (counts, stubs) =
-            (room.counts[..lanes].as_flattened_mut(), room.stubs[..lanes].as_flattened_mut());
-        let is_sparse = lanes > SPARSE * self.stubs.len();
+        let (counts, stubs) = (&mut room.counts[..2 * lanes], &mut room.stubs[..2 * lanes]);
+        let (listed, mut tracks) = (&mut room.listed[..], 0);
         for &stub in &*self.stubs {
-            let (lane, is_second) = lane_of(packet_of(stub, arrivals, base))?;
+            let (packet, stub) = (packet_of(stub, arrivals, base), stub.with_turn(arrivals, base));
+            let (lane, is_second) = lane_of(packet)?;
             let track = 2 * usize::from(lane) + usize::from(is_second);
             let count = counts[track];
-            counts[track] = count + 1;
+            (counts[track], listed[tracks]) = (count + 1, track as u32);
+            tracks += usize::from(count == 0);
             match stubs[track].get_mut(count as usize) {
                 Some(place) => *place = stub,
                 None => overflow(&mut room.overflow, track, stub),
             }
-            if is_sparse {
-                room.used[track / 128] |= 1 << (track / 2 % 64);
-            }
         }
-        if !is_sparse {
-            room.mark_used(lanes);
-        }
-        if !room.overflow.is_empty() {
-            room.overflow.sort_unstable();
-        }
+        room.sort(tracks, *length);
         self.stubs = &mut [];
-        Some(Lanes { arrivals, base, room })
+        let (counts, stubs) = (&room.counts.as_chunks().0[..lanes], &room.stubs.as_chunks().0[..lanes]);
+        Some(Lanes { arrivals, base, counts, stubs, room })
     }
 }
 
@@ -78,58 +86,130 @@ fn overflow(list: &mut Vec<(usize, Stub)>, track: usize, stub: Stub) {
 impl LaneRoom {
     #[inline]
     fn clear(&mut self, lanes: usize) {
-        if self.counts.len() < lanes {
-            self.counts.resize(lanes, [0; 2]);
-            self.stubs.resize(lanes, Default::default());
+        if self.counts.len() < 2 * lanes {
+            self.grow(2 * lanes);
         }
-        self.counts[..lanes].fill([0; 2]);
+        self.counts[..2 * lanes].fill(0);
         self.used.clear();
-        self.used.resize(lanes.div_ceil(64), 0);
+        (0..lanes.div_ceil(64)).for_each(|_| self.used.push(0));
         self.overflow.clear();
     }
 
+    #[cold]
+    fn grow(&mut self, tracks: usize) {
+        self.counts.resize(tracks, 0);
+        self.stubs.resize(tracks, Default::default());
+        self.listed.resize(tracks + 1, 0);
+    }
+
+    /// Marks the lanes of so many `tracks` that are listed, and sorts those that have several packets. Their bucket has this `length`.
     #[inline]
-    fn mark_used(&mut self, lanes: usize) {
-        for (word, counts) in self.used.iter_mut().zip(self.counts[..lanes].chunks(64)) {
-            *word = counts.iter().rfold(0, |word, &counts| word << 1 | u64::from(counts != [0; 2]));
+    fn sort(&mut self, tracks: usize, length: Time) {
+        let (listed, counts, used, mut several) =
+            (&mut self.listed[..tracks], &self.counts[..], &mut self.used[..], 0);
+        for nth in 0..tracks {
+            let track = listed[nth];
+            used[track as usize / 128] |= 1 << (track / 2 % 64);
+            listed[several] = track;
+            several += usize::from(counts[track as usize] > 1);
+        }
+        if several > 0 {
+            sort_tracks(&mut self.stubs, counts, &listed[..several], length);
+        }
+        if !self.overflow.is_empty() {
+            self.join_long_tracks();
         }
     }
 
     #[cold]
-    fn long_lane(&mut self, lane: usize) -> [&mut [Stub]; 2] {
-        for (nth, long) in self.long.iter_mut().enumerate() {
-            let (count, track) = (self.counts[lane][nth] as usize, 2 * lane + nth);
-            let rest = &self.overflow[self.overflow.partition_point(|&(other, _)| other < track)..];
-            long.clear();
-            long.extend(self.stubs[lane][nth].iter().chain(rest.iter().map(|(_, stub)| stub)).take(count));
+    fn join_long_tracks(&mut self) {
+        self.overflow.sort_unstable();
+        self.long.clear();
+        self.long_starts.clear();
+        for rest in self.overflow.chunk_by(|one, next| one.0 == next.0) {
+            let (track, start) = (rest[0].0, self.long.len());
+            self.long.extend(self.stubs[track].iter().chain(rest.iter().map(|(_, stub)| stub)));
+            // It has two runs, which this merges.
+            self.long[start..].sort();
+            self.long_starts.push((track, start));
         }
-        self.long.each_mut().map(Vec::as_mut_slice)
+    }
+
+    #[cold]
+    fn long_track(&self, track: usize) -> &[Stub] {
+        let (_, start) = self.long_starts[self.long_starts.partition_point(|&(other, _)| other < track)];
+        &self.long[start..][..self.counts[track] as usize]
     }
 }
 
-impl Lanes<'_> {
+impl<'a> Lanes<'a> {
     /// A bit for each lane that has packets, 64 to a word.
     #[inline(always)]
     pub fn used(&self) -> &[u64] {
         &self.room.used
     }
 
-    /// The packets of a lane's two tracks, each in their order.
+    /// The packets of a lane's two tracks.
     #[inline(always)]
-    pub fn packets(&mut self, lane: usize) -> [Packets<'_>; 2] {
-        let (arrivals, base, counts) =
-            (self.arrivals, self.base, self.room.counts[lane].map(|count| count as usize));
-        let [first, second] = if counts[0].max(counts[1]) <= ROOM {
-            let [first, second] = &mut self.room.stubs[lane];
-            [&mut first[..counts[0]], &mut second[..counts[1]]]
-        } else {
-            self.room.long_lane(lane)
+    pub fn packets(&self, lane: usize) -> [Track<'a>; 2] {
+        let Self { arrivals, base, counts, stubs, room } = *self;
+        let track = |nth: usize| {
+            let stubs = stubs[lane][nth].get(..counts[lane][nth] as usize);
+            Track { arrivals, base, stubs: stubs.unwrap_or_else(|| room.long_track(2 * lane + nth)) }
         };
-        sort_track(first, arrivals, base);
-        sort_track(second, arrivals, base);
-        [
-            Packets { arrivals, stubs: first, base, room: None },
-            Packets { arrivals, stubs: second, base, room: None },
-        ]
+        [track(0), track(1)]
+    }
+}
+
+impl<'a> Track<'a> {
+    /// Whether it has none.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.stubs.is_empty()
+    }
+
+    /// Looks at the `nth`.
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> Option<Packet<'a>> {
+        self.stubs.get(nth).map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
+    /// When that comes.
+    #[inline(always)]
+    pub fn time_of(&self, nth: usize) -> Option<Time> {
+        self.stubs.get(nth).map(|stub| stub.time(self.base))
+    }
+
+    /// What compares as the `nth` does with any other packet of its call, in either track. If there is none, it is above them all.
+    #[inline(always)]
+    pub fn rank_of(&self, nth: usize) -> Stub {
+        self.stubs.get(nth).copied().unwrap_or(Stub::LAST)
+    }
+
+    /// Those at some `places`.
+    #[inline(always)]
+    pub fn among(self, places: Range<usize>) -> Self {
+        Self { stubs: &self.stubs[places], ..self }
+    }
+}
+
+impl<'a> Iterator for Track<'a> {
+    type Item = Packet<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Packet<'a>> {
+        self.stubs.split_off_first().map(|&stub| packet_of(stub, self.arrivals, self.base))
+    }
+
+    #[inline(always)]
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.stubs.len(), Some(self.stubs.len()))
+    }
+}
+
+impl ExactSizeIterator for Track<'_> {
+    #[inline(always)]
+    fn len(&self) -> usize {
+        self.stubs.len()
     }
 }

@@ -99,15 +99,6 @@ impl<'a> Packets<'a> {
         self.stubs = &mut stubs[..left];
     }
 
-    /// Whether there is an `nth`, and it comes before the one at some `place` among `others` of the same call, if there is one.
-    #[inline(always)]
-    pub fn precedes(&self, nth: usize, others: &Packets, place: usize) -> bool {
-        let with_turn = |stub: &Stub| stub.with_turn(self.arrivals, self.base);
-        self.stubs
-            .get(nth)
-            .is_some_and(|own| others.stubs.get(place).is_none_or(|other| with_turn(own) < with_turn(other)))
-    }
-
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {

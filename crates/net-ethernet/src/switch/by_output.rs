@@ -3,22 +3,26 @@
 //! That takes outputs that are *independent*: they share no buffer, and no frame's route depends on their loads. They must
 //! also send nothing but narrow frames, since any other event is numbered in the order in which its LP sent it.
 
-use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, prefetch_one};
+use warpsim_model::{Header, Impossible, Lanes, Packet, Packets, Time, Track, prefetch_at, prefetch_one};
+use warpsim_net_base::containers::port_set::bits;
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Buffer;
 use warpsim_net_design::wire::frame::{Frame, Kind};
+use warpsim_net_topology::packet::Leg;
+use warpsim_net_topology::topology::slicing::Slicing;
+use warpsim_net_topology::with_homes;
+use zerocopy::FromZeros;
 
 use super::Switch;
-use super::calm::{self, Tally, Terms};
+use super::calm_outputs::{AHEAD, Pass};
 use super::derived::needs_care;
 use super::output::take_first;
 use crate::model::Context;
-use crate::port::Port;
-use crate::slices::foresight;
+use crate::routes::Chooser;
 
-/// An output's queue is fetched so many outputs ahead.
-const AHEAD: usize = 3;
+/// With more outputs than this for each frame, it is quicker to route the frames twice than to fetch all outputs.
+const FEW_FRAMES: usize = 2;
 
 impl Switch {
     /// Takes some `frames`, and sends all that begins to leave up to the time `through`.
@@ -30,19 +34,70 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let interval = self.records.interval_from(cx.now(), network);
         if self.may_go_by_output(frames.len(), network) {
+            if through - cx.now() < self.least_span(network) {
+                return self.advance_briefly(frames, through, network, cx);
+            }
+            let interval = self.records.interval_from(cx.now(), network);
             let is_sound =
                 !*self.derived.has_dead_ports.get_or_insert_with(|| self.ports.iter().any(|port| port.dead));
             if is_sound && let Some(lanes) = self.deal_plainly(frames, network) {
-                self.advance_by_output(lanes, false, [interval, through], network, cx);
+                self.advance_by_output(lanes, &[], [interval, through], network, cx);
                 return Ok(());
-            } else if let Some(lanes) = self.deal_by_rule(frames, network, cx) {
-                self.advance_by_output(lanes, true, [interval, through], network, cx);
+            } else if let Some((lanes, routed)) = self.deal_by_rule(frames, network, cx) {
+                self.advance_by_output(lanes, &routed, [interval, through], network, cx);
                 return Ok(());
             }
         }
         self.advance_in_order(frames, through, network, cx)
+    }
+
+    /// Gives each frame straight to its output, and then has those send what they can. Each keeps its own time, so no heap of departures is needed.
+    #[inline(never)]
+    fn advance_briefly(
+        &mut self,
+        frames: &mut Packets,
+        through: Time,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let frame = &mut Frame::new_zeroed();
+        frames.sort();
+        while let Some((time, port, header)) = frames.peek() {
+            let output = self.live_plain_output(&Frame::read(port, header), network);
+            let Some(id) = output.filter(|_| !needs_care(&Frame::read(port, header))) else {
+                self.due = Time::ZERO;
+                return self.advance_in_order(frames, through, network, cx);
+            };
+            frames.next();
+            self.output(id, network).take(frame.refill((port, header)), time, cx);
+            let waits = self.ports[id.index()].waiting > 0;
+            self.derived.agenda(&self.ports).words_mut()[id.index() / 64] |= u64::from(waits) << (id.0 % 64);
+        }
+        let mut due = Time::MAX;
+        for nth in 0..self.ports.len().div_ceil(64) {
+            let busy = self.derived.agenda(&self.ports).words_mut()[nth];
+            let pass = &mut Pass { first: 64 * nth as u16, busy, listed: 0, due };
+            pass.skip_idle(busy, &self.ports, through);
+            for bit in bits(pass.busy).map(|place| 1 << place) {
+                let id = pass.first_of(bit);
+                self.output(id, network).advance_to(through, cx);
+                pass.finish(bit, (&self.ports[id.index()], &mut []), false);
+            }
+            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (pass.listed, pass.due);
+        }
+        self.due = due;
+        Ok(())
+    }
+
+    /// The time of a full packet on its quickest link. A shorter call has too few for each output to pay for dealing them out.
+    #[inline(always)]
+    fn least_span(&mut self, network: &Network) -> Time {
+        let span = self.derived.least_span.unwrap_or_else(|| {
+            let lengths = self.ports().map(|(_, port, _)| port.usual(network).full.length);
+            lengths.min().unwrap_or_default()
+        });
+        *self.derived.least_span.insert(span)
     }
 
     #[inline(always)]
@@ -76,25 +131,61 @@ impl Switch {
     /// Deals frames out to their outputs, the data apart from the control, unless one needs care or the routing rule.
     #[inline(never)]
     fn deal_plainly<'a>(&self, frames: &'a mut Packets, network: &Network) -> Option<Lanes<'a>> {
-        frames.deal(
-            self.ports.len(),
-            #[inline(always)]
-            |(_, port, header)| lane(self.output_by_fields(|| Frame::read(port, header), network)?, header),
-        )
+        let outputs = self.ports.len();
+        match self.input_bits {
+            Some(bits) => frames.deal(
+                outputs,
+                #[inline(always)]
+                |(_, port, header)| lane(Slicing::split(PortId(port), bits.into())[0], header),
+            ),
+            None if let Some((fork, chooser)) = self.fork.zip(Chooser::of(network)) => {
+                let (id, twin, first_endpoint_port) = (self.id, self.twin, self.first_endpoint_port);
+                with_homes!(network.placement.numbering, |home| frames.deal(
+                    outputs,
+                    #[inline(always)]
+                    |(_, _, header)| {
+                        let frame = || Frame::read(0, header);
+                        let (leaf, place) = home(frame().destination());
+                        if leaf == twin {
+                            return lane(PortId(first_endpoint_port + place as u16), header);
+                        }
+                        let ports =
+                            Some(fork.ports_towards(leaf)).filter(|_| frame().leg() == Leg::Direct)?;
+                        lane(
+                            PortId((ports.start + chooser.choose(ports.end - ports.start, id, frame)) as u16),
+                            header,
+                        )
+                    }
+                ))
+            }
+            None => frames.deal(
+                outputs,
+                #[inline(always)]
+                |(_, port, header)| {
+                    lane(self.output_by_destination(|| Frame::read(port, header), network)?, header)
+                },
+            ),
+        }
     }
 
-    /// The same, unless one needs care or has no path.
+    /// The same, unless one needs care or has no path. It also gives a bit for each output that the rule has chosen.
     #[inline(never)]
     fn deal_by_rule<'a>(
         &mut self,
         frames: &'a mut Packets,
         network: &Network,
         cx: &mut Context,
-    ) -> Option<Lanes<'a>> {
-        frames.deal(self.ports.len(), |packet @ (_, port, header)| {
-            let output = self.live_plain_output(&Frame::read(port, header), network);
-            lane(output.or_else(|| Some(self.reroute(packet, network, cx)?.0))?, header)
-        })
+    ) -> Option<(Lanes<'a>, Vec<u64>)> {
+        let mut routed = vec![0; self.ports.len().div_ceil(64)];
+        let lanes = frames.deal(self.ports.len(), |packet @ (_, port, header)| {
+            let output = self.live_plain_output(&Frame::read(port, header), network).or_else(|| {
+                let (output, _) = self.reroute(packet, network, cx)?;
+                routed[output.index() / 64] |= 1 << (output.0 % 64);
+                Some(output)
+            });
+            lane(output?, header)
+        });
+        Some((lanes?, routed))
     }
 
     /// The output that the routing rule gives a frame, and the frame as it leaves that.
@@ -111,152 +202,77 @@ impl Switch {
         Some((self.ask_rule(&mut frame, network, cx)?, frame))
     }
 
-    /// The interval of the time series in which the call begins lasts `through` the first of two times, and the call the second.
-    #[inline(never)]
+    /// The outputs that have a bit in `routed` have frames for which the routing rule was asked.
+    #[inline(always)]
     fn advance_by_output(
         &mut self,
-        mut lanes: Lanes,
-        asks_rule: bool,
-        [interval, through]: [Time; 2],
+        lanes: Lanes,
+        routed: &[u64],
+        times @ [_, through]: [Time; 2],
         network: &Network,
         cx: &mut Context,
     ) {
         let mut due = Time::MAX;
-        for nth in 0..lanes.used().len() {
-            let (mut busy, mut listed) =
-                (lanes.used()[nth] | self.derived.agenda(&self.ports).words_mut()[nth], 0);
-            let (port_at, mut ahead) =
-                (|bits: u64| PortId(64 * nth as u16 + bits.trailing_zeros() as u16), busy);
-            for _ in 0..AHEAD {
-                ahead = self.prefetch_next(ahead, port_at);
+        for (nth, used) in lanes.used().iter().enumerate() {
+            let busy = used | self.derived.agenda(&self.ports).words_mut()[nth];
+            let pass = &mut Pass { first: 64 * nth as u16, busy, listed: 0, due };
+            pass.skip_idle(busy & !used, &self.ports, through);
+            if nth > 0 {
+                bits(pass.busy)
+                    .take(AHEAD)
+                    .for_each(|place| self.queues.prefetch_next(pass.first_of(1 << place), &self.ports));
             }
-            while busy != 0 {
-                let (bit, id) = (busy & busy.wrapping_neg(), port_at(busy));
-                (busy, ahead) = (busy ^ bit, self.prefetch_next(ahead, port_at));
-                let frames = &mut lanes.packets(id.index());
-                let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
-                if asks_rule {
-                    self.take_routed(id, frames, network, cx);
-                }
-                if !self.advance_calmly(id, frames, [interval, through], network, cx) {
-                    self.output(id, network).advance(frames, through, cx);
-                }
-                let departure = self.ports[id.index()].departure().unwrap_or(Time::MAX);
-                if was_draining && departure == Time::MAX {
-                    self.queues.release(id);
-                }
-                (due, listed) = (due.min(departure), listed | (bit * u64::from(departure < Time::MAX)));
+            for bit in bits(routed.get(nth).copied().unwrap_or(0)).map(|place| 1 << place) {
+                let id = pass.first_of(bit);
+                let rest = self.take_routed(id, lanes.packets(id.index()), network, cx);
+                self.advance_output((pass, bit), rest, through, network, cx);
             }
-            self.derived.agenda(&self.ports).words_mut()[nth] = listed;
+            while pass.busy != 0 {
+                if let Some(taken) = self.advance_calmly(pass, &lanes, times, network, cx) {
+                    let (bit, frames) = (
+                        pass.busy & pass.busy.wrapping_neg(),
+                        lanes.packets(pass.first_of(pass.busy).index()),
+                    );
+                    let rest = [0, 1].map(|track| frames[track].among(taken[track]..frames[track].len()));
+                    self.advance_output((pass, bit), rest, through, network, cx);
+                }
+            }
+            (self.derived.agenda(&self.ports).words_mut()[nth], due) = (pass.listed, pass.due);
         }
         self.due = due;
     }
 
-    /// Takes an output's frames as far as it is [calm], and says whether that was through the call's end.
-    #[inline(always)]
-    fn advance_calmly<'a>(
-        &mut self,
-        id: PortId,
-        frames: &mut [Packets<'a>; 2],
-        [interval, through]: [Time; 2],
-        network: &'a Network,
-        cx: &mut Context,
-    ) -> bool {
-        let (design, port, [data, control]) =
-            (&network.ethernet().switch, &mut self.ports[id.index()], &*frames);
-        let (limits, usual) = (design.limits(port.link), port.usual(network));
-        let class = if design.classes == 1 {
-            Some(0)
-        } else {
-            sole_class(port, data).filter(|_| design.scheduler.is_none())
-        };
-        let longest = usual.full.length.max(usual.ack.length);
-        let booked_until = port
-            .free_at
-            .max(through)
-            .saturating_add(Time(longest.0.saturating_mul(control.len() as u64 + 1)));
-        let is_calm = !port.fragile
-            && u64::from(port.waiting) + data.len() as u64 * u64::from(usual.full.bytes)
-                <= limits.calm.into()
-            && self.control.is_empty_at(id)
-            && booked_until <= network.recording.window.edge(port.edges_passed)
-            && through.saturating_sub(interval) <= network.recording.sample_every;
-        let Some(class) = class.filter(|_| is_calm) else { return false };
-        let known = if through <= interval {
-            self.records.longest_through(interval, network).min(port.peak_queue)
-        } else {
-            0
-        };
-        let tally = Tally { interval, known, peaks: [0; 2], marked: 0 };
-        let terms = &mut Terms { class, through, limits, usual, network, tally };
-        let (way @ (peer, peer_port, parent), (queues, totals)) =
-            (port.way(network), self.queues.of_output(id));
-        let (queue, latest) = (
-            &mut queues[usize::from(class)],
-            booked_until.saturating_add(usual.full.flight.max(usual.ack.flight)),
-        );
-        let is_through = if parent.is_none()
-            && let Some(mut outlet) = cx.outlet(peer, peer_port.0, usual.least_flight, latest)
-        {
-            calm::run(
-                (port, queue, totals),
-                frames,
-                terms,
-                #[inline(always)]
-                move |header: &Header, is_marked, start: Time, flight: Time| {
-                    outlet.send(Time(start.0 + flight.0), header, Frame::through_switch(header, is_marked));
-                },
-            )
-        } else {
-            calm::run(
-                (port, queue, totals),
-                frames,
-                terms,
-                #[inline(always)]
-                |header: &Header, is_marked, start, flight| {
-                    cx.set_time(start);
-                    foresight::send(&way, header, is_marked, flight, network, cx);
-                },
-            )
-        };
-        queue.release_spare();
-        if terms.tally.peaks != [0; 2] || terms.tally.marked > 0 {
-            self.record(id, terms, cx);
-        }
-        is_through
-    }
-
+    /// Takes the output that has this `bit` through the call, whatever its `frames` are.
     #[inline(never)]
-    fn record(&mut self, output: PortId, Terms { tally, through, network, .. }: &Terms, cx: &mut Context) {
-        for (peak, time) in tally.peaks.into_iter().zip([tally.interval.min(*through), *through]) {
-            if peak > 0 {
-                let port = &mut self.ports[output.index()];
-                port.peak_queue = port.peak_queue.max(peak);
-                cx.set_time(time);
-                self.records.report_queue(peak, network, cx);
-            }
-        }
-        if tally.marked > 0 {
-            self.records.counters_mut(output).marked += u64::from(tally.marked);
-        }
-    }
-
-    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg.
-    #[inline(never)]
-    fn take_routed(
+    fn advance_output(
         &mut self,
-        output: PortId,
-        frames: &mut [Packets; 2],
+        (pass, bit): (&mut Pass, u64),
+        frames: [Track; 2],
+        through: Time,
         network: &Network,
         cx: &mut Context,
     ) {
+        let id = pass.first_of(bit);
+        let was_draining = frames[0].is_empty() && self.ports[id.index()].waiting > 0;
+        self.output(id, network).advance(frames, through, cx);
+        pass.finish(bit, (&self.ports[id.index()], self.queues.of_output(id).0), was_draining);
+    }
+
+    /// Gives an output its frames, as far as the last for which the routing rule was asked, since that may begin a new leg. Returns the rest.
+    #[inline(never)]
+    fn take_routed<'a>(
+        &mut self,
+        output: PortId,
+        mut frames: [Track<'a>; 2],
+        network: &Network,
+        cx: &mut Context,
+    ) -> [Track<'a>; 2] {
         let is_plain = |switch: &Self, (_, port, header): Packet| {
             switch.live_plain_output(&Frame::read(port, header), network).is_some()
         };
-        let mut routed =
-            frames.iter().flat_map(Packets::iter).filter(|&packet| !is_plain(self, packet)).count();
+        let mut routed = frames.into_iter().flatten().filter(|&packet| !is_plain(self, packet)).count();
         while routed > 0
-            && let Some(packet @ (time, port, header)) = take_first(frames)
+            && let Some(packet @ (time, port, header)) = take_first(&mut frames)
         {
             let rerouted = if is_plain(self, packet) { None } else { self.reroute(packet, network, cx) };
             routed -= usize::from(rerouted.is_some());
@@ -266,37 +282,41 @@ impl Switch {
                 cx,
             );
         }
+        frames
     }
 
-    /// Prefetches the queue of the first of some `outputs`, which are bits, and returns the others.
+    /// How many of its first ports are outputs of its own. The others are in slices.
     #[inline(always)]
-    fn prefetch_next(&self, outputs: u64, port_at: impl Fn(u64) -> PortId) -> u64 {
-        if outputs != 0
-            && let port = &self.ports[port_at(outputs).index()]
-            && let Some(class) = port.next_class()
-        {
-            self.queues.get(port_at(outputs), class).prefetch();
-            self.records.prefetch(port_at(outputs));
-        }
-        outputs & outputs.wrapping_sub(1)
+    fn own_outputs(&self, network: &Network) -> usize {
+        let is_parent = network.placement.slicing.is_some() && self.input_bits.is_none();
+        self.fork
+            .and_then(|fork| fork.first_port_to_child())
+            .filter(|_| is_parent)
+            .map_or(self.ports.len(), |port| port.index())
     }
 
-    /// Prefetches all its ports, if its `frames` will use most of them.
+    /// Prefetches all its outputs, if its `frames` will use many of them.
     #[inline(always)]
-    pub fn fetch_early(&self, frames: &Packets) {
-        if 2 * frames.len() >= self.ports.len() {
-            self.ports.iter().for_each(prefetch_one);
-            self.queues.prefetch();
+    pub fn fetch_early(&self, frames: &Packets, network: &Network) {
+        prefetch_at(self.derived.listed().as_ptr());
+        let outputs = self.own_outputs(network);
+        if FEW_FRAMES * frames.len() >= outputs {
+            self.ports[..outputs].iter().for_each(prefetch_one);
+            self.queues.prefetch(outputs);
         }
     }
 
-    /// Otherwise it prefetches only theirs.
+    /// Then it prefetches the first queues, and otherwise the outputs of those frames.
     #[inline(always)]
     pub fn fetch_late(&self, frames: &Packets, network: &Network) {
-        if 2 * frames.len() < self.ports.len() {
+        if FEW_FRAMES * frames.len() < self.own_outputs(network) {
             for (_, port, header) in frames.iter() {
                 self.prefetch_output_of(&Frame::read(port, header), network);
             }
+        } else if let Some(&listed) = self.derived.listed().first() {
+            bits(listed)
+                .take(AHEAD)
+                .for_each(|output| self.queues.prefetch_next(PortId(output as u16), &self.ports));
         }
     }
 }
@@ -306,13 +326,4 @@ impl Switch {
 fn lane(output: PortId, header: &Header) -> Option<(u16, bool)> {
     let frame = &Frame::read(0, header);
     (!needs_care(frame)).then_some((output.0, frame.kind() != Kind::Data))
-}
-
-/// The class of all that waits at a port and of the `data` that comes to it, if that is one.
-#[inline(never)]
-fn sole_class(port: &Port, data: &Packets) -> Option<u8> {
-    let classes = data
-        .iter()
-        .fold(port.backlogged, |classes, (_, _, header)| classes | 1 << Frame::read(0, header).class());
-    (classes.count_ones() <= 1).then(|| classes.checked_ilog2().unwrap_or(0) as u8)
 }

@@ -18,7 +18,36 @@ pub enum Numbering {
         per_router: SmallDivisor,
         count: u32,
     },
+    /// The same, but consecutive endpoints are dealt out over a run of as many routers as there are `rails`, until those are full.
+    Railed {
+        rails: SmallDivisor,
+        per_router: SmallDivisor,
+        count: u32,
+    },
     Listed(Box<Listing>),
+}
+
+/// Evaluates an expression with a function that does what [`Numbering::home`] does, and that is made for one kind of numbering. A loop
+/// then keeps that kind's numbers in registers.
+#[macro_export]
+macro_rules! with_homes {
+    ($numbering:expr, |$home:ident| $body:expr) => {{
+        use $crate::layout::numbering::Numbering;
+        match $numbering {
+            Numbering::Regular { per_router, .. } => {
+                let $home = move |endpoint| Numbering::regular_home(per_router, endpoint);
+                $body
+            }
+            Numbering::Railed { rails, per_router, .. } => {
+                let $home = move |endpoint| Numbering::railed_home([rails, per_router], endpoint);
+                $body
+            }
+            Numbering::Listed(ref listing) => {
+                let $home = move |endpoint| listing.home(endpoint);
+                $body
+            }
+        }
+    }};
 }
 
 /// An endpoint's router, and its place among that router's endpoints.
@@ -49,6 +78,16 @@ impl Numbering {
         let places =
             routers().flat_map(|router| (0..topology.endpoints_at(router)).map(move |place| (router, place)));
         let number = |position: u32| given.map_or(EndpointId(position), |given| given[position as usize]);
+        let has_rails = |rails: &u32| is_even && (2..=1 << 16).contains(rails) && each <= 1 << 16;
+        if let Some(rails) = given.and_then(|given| Some(given.get(1)?.0)).filter(has_rails) {
+            let railed =
+                Self::Railed { rails: SmallDivisor::new(rails), per_router: SmallDivisor::new(each), count };
+            let fits =
+                |(endpoint, home): (EndpointId, Home)| endpoint.0 < count && railed.home(endpoint) == home;
+            if (0..count).map(number).zip(places.clone()).all(fits) {
+                return railed;
+            }
+        }
         let mut ascending = Vec::from_iter((0..count).map(number));
         ascending.sort_unstable();
         let listed = ascending.last().map_or(0, |last| last.index() + 1).min(SPREAD * ascending.len());
@@ -64,22 +103,27 @@ impl Numbering {
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
-    #[inline]
+    #[inline(always)]
     pub fn home(&self, endpoint: EndpointId) -> Home {
-        match self {
-            Self::Regular { per_router, .. } => {
-                let (router, place) = per_router.split(endpoint.0);
-                (RouterId(router), place)
-            }
-            Self::Listed(listing) => {
-                listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
-            }
-        }
+        with_homes!(*self, |home| home(endpoint))
+    }
+
+    #[inline(always)]
+    pub fn regular_home(per_router: SmallDivisor, endpoint: EndpointId) -> Home {
+        let (router, place) = per_router.split(endpoint.0);
+        (RouterId(router), place)
+    }
+
+    #[inline(always)]
+    pub fn railed_home([rails, per_router]: [SmallDivisor; 2], endpoint: EndpointId) -> Home {
+        let (server, rail) = rails.split(endpoint.0);
+        let (run, place) = per_router.split(server);
+        (RouterId(run * rails.get() + rail), place)
     }
 
     pub fn count(&self) -> u32 {
         match self {
-            Self::Regular { count, .. } => *count,
+            Self::Regular { count, .. } | Self::Railed { count, .. } => *count,
             Self::Listed(listing) => listing.ascending.len() as u32,
         }
     }
@@ -87,7 +131,7 @@ impl Numbering {
     /// The endpoint that has so many with lower numbers.
     pub fn nth(&self, position: u32) -> EndpointId {
         match self {
-            Self::Regular { .. } => EndpointId(position),
+            Self::Regular { .. } | Self::Railed { .. } => EndpointId(position),
             Self::Listed(listing) => listing.ascending[position as usize],
         }
     }
@@ -95,7 +139,9 @@ impl Numbering {
     /// How many endpoints have lower numbers, if this one exists.
     pub fn position(&self, endpoint: EndpointId) -> Option<u32> {
         match self {
-            Self::Regular { count, .. } => Some(endpoint.0).filter(|number| number < count),
+            Self::Regular { count, .. } | Self::Railed { count, .. } => {
+                Some(endpoint.0).filter(|number| number < count)
+            }
             Self::Listed(listing) => {
                 listing.ascending.binary_search(&endpoint).ok().map(|place| place as u32)
             }
@@ -125,6 +171,11 @@ impl Numbering {
 }
 
 impl Listing {
+    #[inline(always)]
+    pub fn home(&self, endpoint: EndpointId) -> Home {
+        self.homes.get(endpoint.index()).copied().unwrap_or_else(|| self.outlier(endpoint))
+    }
+
     #[inline(never)]
     fn outlier(&self, endpoint: EndpointId) -> Home {
         *self.outliers.get(&endpoint).expect("only endpoints that exist are named")

@@ -40,11 +40,12 @@ const LEAST_SPARE: usize = 256;
 const OFTEN_FILLED: [u64; 2] = [8, 64];
 
 /// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
-pub(crate) struct Room<E>(Box<(Sorter, Contents<E>)>);
+/// So do its empty pages for packets and credits, which are those of some buckets that stay empty.
+pub(crate) struct Room<E: Copy>(Box<(Sorter, Contents<E>)>, Buckets<E>);
 
-impl<E> Default for Room<E> {
+impl<E: Copy> Default for Room<E> {
     fn default() -> Self {
-        Self(Box::default())
+        Self(Box::default(), Buckets::default())
     }
 }
 
@@ -168,22 +169,32 @@ impl<E: Event> Calendar<E> {
     }
 
     #[inline(always)]
-    fn file_narrow(&mut self, base: Time, items: &[impl Narrow + Item<E>]) {
+    fn file_narrow<T: Narrow + Item<E>>(&mut self, base: Time, items: &[T]) {
         let mut rest = items.iter();
         loop {
-            let reach = if self.holds_narrow() { self.end_of_ring() - self.base } else { Time::ZERO };
-            let (start, spacing, stage_of) = (self.base, self.spacing, self.places.stages());
-            let outside = rest.find(|item| {
-                let time = item.address().time(base);
-                let is_outside = time.0.wrapping_sub(start.0) >= reach.0;
-                if !is_outside {
-                    self.buckets
-                        .push(list_of(spacing.place_of(time), stage_of(item.address().to())), || **item);
-                }
-                is_outside
-            });
+            let outside = {
+                let mut file = self.narrow_filer::<T>(base);
+                rest.find(|item| !file(item))
+            };
             let Some(item) = outside else { return };
             self.file_in_envelope(item, base);
+        }
+    }
+
+    /// What adds a narrow event that has this `base`, or else says that the ring can't hold it so.
+    #[inline(always)]
+    pub fn narrow_filer<T: Narrow + Item<E>>(&mut self, base: Time) -> impl FnMut(&T) -> bool {
+        let reach = if self.holds_narrow() { self.end_of_ring() - self.base } else { Time::ZERO };
+        let (start, spacing, stage_of, buckets) =
+            (self.base, self.spacing, self.places.stages(), &mut self.buckets);
+        #[inline(always)]
+        move |item| {
+            let time = item.address().time(base);
+            let is_inside = time.0.wrapping_sub(start.0) < reach.0;
+            if is_inside {
+                buckets.push(list_of(spacing.place_of(time), stage_of(item.address().to())), || *item);
+            }
+            is_inside
         }
     }
 
@@ -347,6 +358,8 @@ impl<E: Event> Calendar<E> {
     #[inline]
     pub fn swap_room(&mut self, room: &mut Room<E>) {
         std::mem::swap(&mut self.sorting, &mut room.0);
+        self.buckets.arrivals.swap_spare(&mut room.1.arrivals);
+        self.buckets.refunds.swap_spare(&mut room.1.refunds);
     }
 
     /// A key that is no later than the earliest event's. If that event's bucket begins at `least` or later, its start will do.
@@ -441,15 +454,23 @@ impl<E: Event> Calendar<E> {
     /// All the events, in no order.
     pub fn events(&self) -> Vec<Envelope<E>> {
         let mut all = Vec::with_capacity(self.len());
-        all.extend(self.current.iter().chain(self.outliers.values()));
+        self.copy_events(|_| true, &mut all);
+        all
+    }
+
+    /// Adds those whose LPs are `wanted` to a list.
+    #[inline(always)]
+    pub fn copy_events(&self, wanted: impl Fn(LpId) -> bool + Copy, all: &mut Vec<Envelope<E>>) {
+        all.extend(self.current.iter().chain(self.outliers.values()).filter(|it| wanted(it.to)));
         let buckets = &self.buckets;
         for (bucket, stage) in self.filed().flat_map(|bucket| (0..STAGES).map(move |stage| (bucket, stage))) {
             let (list, base) = (list_of(bucket, stage), self.start_of(bucket).time());
-            all.extend(buckets.events.pages(list).flatten());
-            all.extend(buckets.arrivals.pages(list).flatten().map(|arrival| arrival.widen(base)));
-            all.extend(buckets.refunds.pages(list).flatten().map(|refund| refund.widen(base)));
+            all.extend(buckets.events.pages(list).flatten().filter(|it| wanted(it.to)));
+            let arrivals = buckets.arrivals.pages(list).flatten().filter(|it| wanted(it.address().to()));
+            all.extend(arrivals.map(|arrival| arrival.widen(base)));
+            let refunds = buckets.refunds.pages(list).flatten().filter(|it| wanted(it.address().to()));
+            all.extend(refunds.map(|refund| refund.widen(base)));
         }
-        all
     }
 
     pub fn len(&self) -> usize {
