@@ -8,7 +8,7 @@ use warpsim_model::{Advance, Group, Impossible, LpId, Packets, Time, ensure};
 use warpsim_net_design::Network;
 
 use crate::device::Device;
-use crate::group::Leaf;
+use crate::leaf::Leaf;
 use crate::model::{Context, EthernetModel, Event};
 use crate::nic::counter::Summing;
 use crate::wake_up::wake_at;

@@ -10,6 +10,7 @@ mod device;
 mod finish;
 mod group;
 mod kind;
+mod leaf;
 pub mod model;
 pub mod nic;
 mod port;
