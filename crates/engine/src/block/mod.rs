@@ -16,7 +16,7 @@
 //! | starting and finishing the LPs | `ends` |
 //! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` with its `quantum`, and `speculation` |
-//! | switches that run together with their endpoints | `groups` |
+//! | switches that run together with their endpoints | `groups` and `grouping` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
 //! | committing and saving | `fossil`, and `shard` with its `packing` |
@@ -27,6 +27,7 @@ mod cancellation;
 mod delivery;
 mod ends;
 mod fossil;
+mod grouping;
 mod groups;
 mod history;
 mod lineup;

@@ -12,7 +12,7 @@ use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::Template;
 use warpsim_net_figures::observation::Deliveries;
 
-use super::Lane;
+use super::lane::Lane;
 use super::step::{BANK, Chunk, Plan};
 use crate::group::Shared;
 use crate::group::rows::{ACKS, Clock, DATA, NEVER, Step};

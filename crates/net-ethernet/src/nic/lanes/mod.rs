@@ -7,31 +7,28 @@
 //! and it is loaded again.
 
 mod bank;
+mod lane;
 mod step;
 mod steps;
 
 use std::ops::Range;
 
 use warpsim_model::{
-    Distribution, Impossible, Inlet, Link, LpId, Output, Packets, Payload, Portable, Statistics, Time, Until,
+    Distribution, Impossible, Inlet, LpId, Output, Packets, Payload, Portable, Statistics, Time, Until,
 };
 use warpsim_net_base::ids::{EndpointId, PortId};
 use warpsim_net_design::Network;
-use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 use warpsim_net_figures::totals::Tally;
 
 use self::bank::{Bank, FURTHEST};
-use self::step::{BANK, Chunk};
+use self::step::{BANK, Chunk, packets_until_ack};
 use self::steps::Steps;
-use super::connection::Connection;
 use super::counter::Summing;
 use super::endpoint::Endpoint;
-use super::handle::Handle;
-use super::incoming::Expectation;
 use super::table::Listed;
 use crate::group::Shared;
-use crate::group::rows::{ACKS, Clock, DATA, NEVER};
+use crate::group::rows::{ACKS, DATA, NEVER};
 use crate::group::ticket::Ticket;
 use crate::group::vector::{self, WIDTH};
 use crate::model::Context;
@@ -56,60 +53,6 @@ pub struct Lanes {
     latencies: Distribution,
 }
 
-/// The part of a lane that vectors don't see.
-#[derive(Portable)]
-#[repr(C, align(64))]
-struct Lane {
-    /// Its connection has been told of the packets that began to leave before this time.
-    told_until: i32,
-    packets_sent: u32,
-    last_sent: Time,
-    acks_sent: u32,
-    me: EndpointId,
-    /// The NICs of the group whose rows take its data, and its acknowledgements.
-    targets: [Option<u32>; 2],
-    expectation: Expectation,
-    is_loaded: bool,
-    /// Whether its connection has packets to send.
-    has_turn: bool,
-    link: Link,
-    connection: Option<Connection>,
-    outgoing: Handle,
-    incoming: Option<Handle>,
-}
-
-impl Default for Lane {
-    fn default() -> Self {
-        let (told_until, packets_sent, last_sent, acks_sent, targets) = Default::default();
-        let (is_loaded, has_turn, link, connection, outgoing, incoming) = Default::default();
-        let (me, expectation) = (EndpointId(0), Expectation::NOTHING);
-        Self {
-            told_until,
-            packets_sent,
-            last_sent,
-            acks_sent,
-            me,
-            targets,
-            expectation,
-            is_loaded,
-            has_turn,
-            link,
-            connection,
-            outgoing,
-            incoming,
-        }
-    }
-}
-
-impl Lane {
-    /// For a `frame` that has no place in a row, and that begins to leave at `start`.
-    #[inline(never)]
-    fn send_by_engine(&self, frame: Frame, [start, flight]: [i32; 2], clock: Clock, cx: &mut Context) {
-        cx.set_time(clock.time(start));
-        cx.send_packet(self.link, frame.input.0, Time(flight as u64), &frame.narrow(), |_| {});
-    }
-}
-
 impl Lanes {
     pub fn new(nics: usize, now: Time) -> Self {
         let banks = (0..nics).step_by(BANK).map(Bank::new).collect();
@@ -132,7 +75,8 @@ impl Lanes {
     ) -> Result<(), Impossible> {
         self.times = self.times.end..through + Time(1);
         let is_plain = group.is_plain;
-        vector::run(&mut Steps { lanes: self, group, network, cx }, is_plain)
+        let Self { banks, times, counter, latencies } = self;
+        vector::run(&mut Steps { banks, times, counter, latencies, group, network, cx }, is_plain)
     }
 
     /// The first that has stopped, from some place on.
@@ -368,10 +312,4 @@ fn first_in_rows((nth, group): (usize, &mut Shared), step: &mut usize, last: i32
         }
         *step += 1;
     }
-}
-
-/// How many full packets it takes to draw an acknowledgement, if so many bytes are `unacknowledged`.
-#[inline(always)]
-fn packets_until_ack(unacknowledged: u32, design: &NicDesign) -> i32 {
-    design.ack_every.saturating_sub(unacknowledged).div_ceil(design.full_bytes).max(1) as i32
 }

@@ -1,21 +1,25 @@
 //! Taking all lanes through the steps of one call.
 
-use warpsim_model::{Impossible, Time};
+use std::ops::Range;
+
+use warpsim_model::{Distribution, Impossible, Time};
 use warpsim_net_design::Network;
 use warpsim_net_figures::observation::Delivery;
 use warpsim_net_topology::packet::Leg;
 
-use super::Lanes;
 use super::bank::{Bank, each};
-use super::step::{BANK, Deeds, Plan, Terms};
+use super::step::{BANK, Deeds, Plan, Terms, packets_until_ack};
 use crate::group::Shared;
 use crate::group::rows::{DATA, Step};
 use crate::group::vector::{Vector, WIDTH, Work};
 use crate::model::Context;
-use crate::nic::counter::Counter;
+use crate::nic::counter::{Counter, Summing};
 
 pub struct Steps<'a, 'cx> {
-    pub lanes: &'a mut Lanes,
+    pub banks: &'a mut [Box<Bank>],
+    pub times: &'a Range<Time>,
+    pub counter: &'a mut Summing,
+    pub latencies: &'a mut Distribution,
     pub group: &'a mut Shared,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
@@ -26,13 +30,13 @@ impl Work for Steps<'_, '_> {
 
     #[inline(always)]
     fn run<V: Vector>(&mut self) -> Self::Output {
-        let Self { lanes: Lanes { banks, times, counter, latencies }, group, network, cx } = self;
+        let Self { banks, times, counter, latencies, group, network, cx } = self;
         let (usual, clock) = (network.transits.usual(group.link, true), group.clock);
         let [flight, ack_flight] = [usual.full.flight.0 as i32, usual.ack.flight.0 as i32];
         let terms = &Terms {
             length: clock.step_length(),
             ack_length: usual.ack.length.0 as i32,
-            packets_per_ack: super::packets_until_ack(0, network.nic()),
+            packets_per_ack: packets_until_ack(0, network.nic()),
         };
         let (plan, measured) = (&mut Plan::default(), &mut [0; BANK]);
         for step in clock.steps(times) {
@@ -72,7 +76,7 @@ impl Work for Steps<'_, '_> {
                     }
                     latencies.record_all(&measured[..some.count_ones() as usize]);
                 } else {
-                    count_singly(deeds, plan, (bank, group), counter, network, cx);
+                    count_singly(deeds, plan, (bank, group), &mut **counter, network, cx);
                 }
                 let frames =
                     deeds.sends.count_ones() + deeds.receives.count_ones() + deeds.is_answered.count_ones();
