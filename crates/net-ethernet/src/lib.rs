@@ -8,7 +8,9 @@
 mod advance;
 mod device;
 mod finish;
+mod group;
 mod kind;
+mod leaf;
 pub mod model;
 pub mod nic;
 mod port;

@@ -62,7 +62,7 @@ statistics! {
         pub waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub waiting_endpoints: Sum,
-        pub(crate) packet_latency: Distribution,
+        pub packet_latency: Distribution,
         pub(crate) entries: Keyed<EntryId, MessageTally>,
         pub patterns: Keyed<EntryId, traffic::Tally>,
         /// Of the messages of each stream and each timed list, and of each kind of wait that a service measures for itself.

@@ -88,6 +88,17 @@ impl<'a> Packets<'a> {
         self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
     }
 
+    /// Offers each to `take`, and keeps those that it does not, in their order.
+    #[inline(always)]
+    pub fn take_if(&mut self, mut take: impl FnMut(Packet<'a>) -> bool) {
+        let (stubs, mut left) = (std::mem::take(&mut self.stubs), 0);
+        for nth in 0..stubs.len() {
+            stubs[left] = stubs[nth];
+            left += usize::from(!take(packet_of(stubs[nth], self.arrivals, self.base)));
+        }
+        self.stubs = &mut stubs[..left];
+    }
+
     /// Looks at them without taking any.
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Packet<'a>> + Clone + use<'a, '_> {

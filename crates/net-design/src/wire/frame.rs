@@ -193,6 +193,7 @@ impl Frame {
     }
 
     /// The frame as it crosses its next link, with so many `hops` more.
+    #[inline(always)]
     pub fn on_link(&self, input: PortId, hops: u8) -> Self {
         let hops = self.hops().saturating_add(hops.into());
         let waypoint_and_hops = self.waypoint().0 | u32::from(hops) << ID_BITS;
@@ -339,6 +340,17 @@ impl Frame {
         self.destination_and_flags |= (flag as u32 * u32::from(is_set)) << ID_BITS;
     }
 
+    /// All its [flags](Flag).
+    #[inline(always)]
+    pub fn flags(&self) -> u8 {
+        (self.destination_and_flags >> ID_BITS) as u8
+    }
+
+    #[inline(always)]
+    pub fn set_flags(&mut self, flags: u8) {
+        self.destination_and_flags |= u32::from(flags) << ID_BITS;
+    }
+
     /// Of a data packet.
     #[inline(always)]
     pub fn payload(&self) -> u32 {
@@ -434,6 +446,28 @@ impl Frame {
         };
         frame.begin(packet.leg, packet.waypoint());
         frame.set(Flag::Marked, packet.is_marked());
+        frame
+    }
+}
+
+/// What the [routine](Frame::is_routine) packets of one connection have in common.
+#[derive(Clone, Copy, Default, Portable)]
+pub struct Template(u64);
+
+impl Template {
+    #[inline(always)]
+    pub fn new(ends: [EndpointId; 2], class: u8) -> Self {
+        let mut frame = Frame::new(Kind::Data, ends, 0, 0);
+        frame.set_data(class, 0, Time::ZERO);
+        Self(zerocopy::transmute!([frame.source_and_kind, frame.destination_and_flags]))
+    }
+
+    #[inline(always)]
+    pub fn frame(self, sequence: u32, entropy: u16, (payload, sent): (u32, Time)) -> Frame {
+        let [source_and_kind, destination_and_flags] = zerocopy::transmute!(self.0);
+        let mut frame =
+            Frame { source_and_kind, destination_and_flags, sequence, entropy, ..Frame::new_zeroed() };
+        frame.set_data(0, payload, sent);
         frame
     }
 }

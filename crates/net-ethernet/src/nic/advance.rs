@@ -25,7 +25,7 @@ impl<L: LinkLayer> Endpoint<L> {
 
     /// Does the first of that.
     #[inline(always)]
-    fn work(
+    pub(super) fn work(
         &mut self,
         counter: &mut impl Counter,
         network: &Network,

@@ -50,7 +50,7 @@ pub struct Incoming {
 }
 
 /// The full packets that a receiver expects next.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Portable)]
 pub struct Expectation {
     pub source: EndpointId,
     /// Of the first.
@@ -61,6 +61,12 @@ pub struct Expectation {
 }
 
 impl Expectation {
+    /// All that it will have had once the packet with a `sequence` number has come.
+    #[inline(always)]
+    pub fn bytes_through(&self, sequence: u32, full_bytes: u32) -> u32 {
+        self.bytes.wrapping_add((sequence.wrapping_sub(self.sequence) + 1).wrapping_mul(full_bytes))
+    }
+
     pub const NOTHING: Self = Self { source: EndpointId(u32::MAX), sequence: 0, bytes: 0, unacknowledged: 0 };
 }
 

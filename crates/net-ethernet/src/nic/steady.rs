@@ -182,15 +182,17 @@ fn send(
             let Some(connection) = outgoing.as_deref_mut().filter(|it| it.peer() == frame.source()) else {
                 break;
             };
-            if !connection.take_plain_ack(&frame, NicContext { now, ..*nic }) {
+            if !connection.take_plain_ack(
+                (&frame, connection.queue.likely_number_of(frame.sequence)),
+                NicContext { now, ..*nic },
+            ) {
                 break;
             }
             link.allowed = connection.routine_packets();
         } else if port.control_run >= nic.design.control_weight && outgoing.is_some() {
             break;
         } else {
-            let packets = frame.sequence.wrapping_sub(expected.sequence) + 1;
-            let (start, bytes) = (port.free_at.max(now), expected.bytes.wrapping_add(packets * full.bytes));
+            let (start, bytes) = (port.free_at.max(now), expected.bytes_through(frame.sequence, full.bytes));
             link.outlet.send(Time(start.0 + ack.flight.0), &frame.plain_ack(bytes).narrow(), |_| {});
             (port.free_at, port.control_run) =
                 (Time(start.0 + ack.length.0), port.control_run.saturating_add(1));

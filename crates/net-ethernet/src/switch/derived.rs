@@ -4,6 +4,7 @@ use warpsim_model::{Portable, Time};
 use warpsim_net_design::wire::frame::{Flag, Frame};
 
 use super::agenda::Agenda;
+use crate::group::payoff::Patience;
 use crate::port::Port;
 
 /// Each part is worked out when it is first needed.
@@ -17,6 +18,7 @@ pub struct Derived {
     /// Whether no frame that waits [needs care](needs_care). If that is not known, it is looked into after so many more frames.
     pub is_carefree: bool,
     pub frames_until_look: usize,
+    pub patience: Patience,
 }
 
 impl Derived {

@@ -18,6 +18,7 @@ mod calm;
 mod calm_outputs;
 mod control;
 mod derived;
+pub mod downlinks;
 mod in_order;
 mod lag;
 mod output;

@@ -154,6 +154,18 @@ impl<C: Listed, S> Table<C, S> {
         self.at(slot)
     }
 
+    /// Where a connection lies, so that it can be lent out. Nothing else may be done until it is back.
+    #[inline(always)]
+    pub fn place_of(&mut self, handle: Handle) -> &mut Option<C> {
+        &mut self.slots[handle.slot as usize].connection
+    }
+
+    /// That of the [recent](Self::recent) one, if that is still there.
+    #[inline(always)]
+    pub fn recent_handle(&mut self) -> Option<Handle> {
+        self.at(self.recent.slot).map(|(handle, _)| handle)
+    }
+
     /// The one that was found last, if it is its peer's only one.
     #[inline(always)]
     pub fn recent(&mut self) -> Option<&mut C> {
