@@ -1,4 +1,4 @@
-//! A run's first partition, where its [expected flows](warpsim_model::Model::expected_flows) fall into *islands*: sets of
+//! A run's first partition, where its [expected flows](warpsim_model::FastPaths::expected_flows) fall into *islands*: sets of
 //! units that talk mostly among themselves, as the leaves of one rail do.
 //!
 //! Nothing crosses between hosts that have whole islands, so they run long windows. Measurements would show an island only

@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 
 use warpsim_model::kernel::{self, Envelope};
-use warpsim_model::{LpId, Model, prefetch_one};
+use warpsim_model::{FastPaths, LpId, Model, prefetch_one};
 
 use crate::execution::Process;
 use crate::panics::hook;
@@ -51,7 +51,7 @@ pub(crate) fn anticipate<M: Model>(
         hook(
             "`anticipate`",
             #[inline(always)]
-            || model.anticipate(&lp.borrow().state, event),
+            || model.fast_paths().anticipate(&lp.borrow().state, event),
         );
     }
 }

@@ -202,7 +202,7 @@ impl<M: Model> Context<'_, M> {
         self.effects.is_interrupted
     }
 
-    /// What a [hop](Model::hop) is given.
+    /// What a [hop](crate::FastPaths::hop) is given.
     #[inline(always)]
     pub fn wires(&mut self) -> Wires<'_, M> {
         crate::kernel::wires(self.key, self.effects)

@@ -74,7 +74,7 @@ impl fmt::Debug for Credit {
     }
 }
 
-/// The point in the order of all events at which a handler or a [hop](Model::hop) reads [`Credits`].
+/// The point in the order of all events at which a handler or a [hop](crate::FastPaths::hop) reads [`Credits`].
 #[derive(Clone, Copy)]
 pub struct Moment<'a> {
     pub(crate) now: LazyKey<'a>,
@@ -294,7 +294,7 @@ impl fmt::Debug for Credits {
     }
 }
 
-/// Makes an event happen in a [hop](Model::hop) if it can, and else by [`deliver`].
+/// Makes an event happen in a [hop](crate::FastPaths::hop) if it can, and else by [`deliver`].
 #[inline(always)]
 pub fn hop_or_deliver<M: Model>(
     lp: &mut M::Lp,

@@ -66,7 +66,7 @@
 //! - All of an LP's state survives a trip through `serde`.
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
 //! - `tally` and `finish` only add to the statistics, whose values survive that trip too.
-//! - No two packets that are sent over [`Wires`] come to one port at one time, and a [hop](Model::hop) does what the handler would.
+//! - No two packets that are sent over [`Wires`] come to one port at one time, and a [hop](crate::FastPaths::hop) does what the handler would.
 //! - Splitting a call of [`Advance`] changes nothing.
 //! - [`Credits`] stay in their place, and a handler reads them only by their methods that take the context.
 //!
@@ -146,7 +146,7 @@ pub use design::{Design, ModelUser};
 use event::{Envelope, Key};
 pub use event::{Event, LpId};
 pub use impossible::Impossible;
-pub use model::{Model, Segment};
+pub use model::{FastPaths, Model, Segment};
 pub use output::{Output, Summary};
 pub use packed::Packed;
 pub use portable::Portable;

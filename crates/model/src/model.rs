@@ -1,13 +1,16 @@
 //! The trait that a model implements.
 
+mod fast_paths;
+
 use std::fmt::Debug;
 
+pub use fast_paths::FastPaths;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Advance, Change, Context, Credits, Divergence, Event, Hops, Impossible, LpId, Output, Portable,
-    Statistics, Summary, Table, TieOrder, Time, Total,
+    Change, Context, Credits, Divergence, Event, Impossible, LpId, Output, Portable, Statistics, Summary,
+    Table, TieOrder, Time, Total,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -77,39 +80,10 @@ pub trait Model: Sized + Send + Sync + 'static {
         lp
     }
 
-    /// For speed only: gives `hops` a function that takes a [packet](crate::Wires::send_packet) at a [switch](Self::is_switch),
-    /// and does just what the handler would. Where that takes more than it is given, it changes nothing and returns false.
-    #[inline]
-    fn hop(&self, _hops: impl Hops<Self>) {}
-
-    /// For speed only: what [advances](Advance) its LPs through many packets at a time, in place of hops. The engine asks for
-    /// a new one for each stretch of time.
-    #[inline]
-    fn advancer(&self) -> Option<impl Advance<Self>> {
-        None::<std::convert::Infallible>
-    }
-
-    /// For speed only: [prefetches](crate::prefetch_at) the parts of an LP that `event` will touch, if the LP is no
-    /// [switch](Self::is_switch). The LP is not yet in the cache, so this should not read it.
+    /// What makes it run faster, if anything. A model that implements [`FastPaths`] returns itself.
     #[inline(always)]
-    fn fetch_for(&self, lp: &Self::Lp, _event: &Self::Event) {
-        crate::prefetch_one(lp);
-    }
-
-    /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
-    /// so the LP may not be ready for it yet, and this must not panic then.
-    #[inline]
-    fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
-
-    /// For speed only: [touches](crate::touch) all that an LP uses often. It is called in place of
-    /// [`Self::anticipate`] if a block's [switches](Self::is_switch), or its other LPs, are about to have many events each.
-    #[inline]
-    fn warm_up(&self, _lp: &Self::Lp) {}
-
-    /// For speed only: pairs of LPs whose segments are expected to send each other most of the events, if that can be told
-    /// without running. A segment that is busy by itself is paired with itself. Hosts try to keep each pair together.
-    fn expected_flows(&self) -> Vec<[LpId; 2]> {
-        Vec::new()
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        &()
     }
 
     /// Adds a committed observation to the output. Observations come in no particular order. It may also

@@ -12,7 +12,7 @@ pub(crate) mod outlet;
 pub(crate) mod packets;
 
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
-use crate::{Credit, Envelope, Event, Key, Link, LpId, Model, Moment, Time};
+use crate::{Credit, Envelope, Event, FastPaths, Key, Link, LpId, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
 pub type Header = [u32; 8];
@@ -20,7 +20,7 @@ pub type Header = [u32; 8];
 /// [`Wires`] reach the ports below this number.
 pub const PORTS: u16 = 1 << Credit::PORT_BITS;
 
-/// The part of a [`Context`](crate::Context::wires) that a [hop](Model::hop) needs.
+/// The part of a [`Context`](crate::Context::wires) that a [hop](crate::FastPaths::hop) needs.
 pub struct Wires<'a, M: Model> {
     pub(crate) now: LazyKey<'a>,
     pub(crate) effects: &'a mut Effects<M>,
@@ -135,13 +135,13 @@ impl<M: Model> Wires<'_, M> {
     }
 }
 
-/// Some packets at switches, which an engine would like to have [hop](Model::hop).
+/// Some packets at switches, which an engine would like to have [hop](crate::FastPaths::hop).
 pub trait Hops<M: Model>: Sized {
     /// Offers each to `hop`, with its switch and its port. Where that returns false, the handler gets the packet.
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool);
 
     /// The same in two steps, which is quicker. `route` sees each packet some events early. It
-    /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
+    /// [prefetches](crate::prefetch_one) the ports, in place of [`FastPaths::anticipate`](crate::FastPaths::anticipate), and works out a number that `hop` is
     /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
     #[inline(always)]
     fn each_routed(
@@ -196,7 +196,7 @@ impl<M: Model> Hops<M> for Alone<'_, M> {
     }
 }
 
-/// Offers an event to the model's [hop](Model::hop) if it is a packet at a switch, and says whether that has taken it.
+/// Offers an event to the model's [hop](crate::FastPaths::hop) if it is a packet at a switch, and says whether that has taken it.
 #[inline(always)]
 pub fn try_hop<M: Model>(
     model: &M,
@@ -209,7 +209,7 @@ pub fn try_hop<M: Model>(
         && let Some(packet) = envelope.event.as_packet()
         && stage_of(model, envelope.to) == SWITCHES
     {
-        model.hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
+        model.fast_paths().hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
     }
     has_hopped
 }

@@ -21,6 +21,7 @@ use crate::endpoint::{Endpoint, MultiQueueNic};
 use crate::model::{Context, CreditModel};
 use crate::port::Port;
 use crate::router::Router;
+use crate::router::express::MaybeRouter;
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
@@ -49,6 +50,18 @@ impl fmt::Debug for Device {
             Self::MultiQueue(endpoint) => endpoint.fmt(f),
             Self::Connected(endpoint) => endpoint.fmt(f),
         }
+    }
+}
+
+impl MaybeRouter for Device {
+    #[inline(always)]
+    fn router(&self) -> Option<&Router> {
+        if let Self::Router(router) = self { Some(router) } else { None }
+    }
+
+    #[inline(always)]
+    fn router_mut(&mut self) -> Option<&mut Router> {
+        if let Self::Router(router) = self { Some(router) } else { None }
     }
 }
 

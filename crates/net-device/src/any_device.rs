@@ -37,7 +37,7 @@ pub trait AnyDevice: Portable + Debug + Serialize + DeserializeOwned + 'static {
         None
     }
 
-    /// See [`Model::fetch_for`](warpsim_model::Model::fetch_for).
+    /// See [`FastPaths::fetch_for`](warpsim_model::FastPaths::fetch_for).
     #[inline(always)]
     fn fetch_for(&self, _event: &Event<Self::Packet>) {
         warpsim_model::prefetch_one(self);

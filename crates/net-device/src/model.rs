@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 
 use warpsim_model::{
-    Advance, Change, Context, Credits, Divergence, Hops, Impossible, LpId, Model, Output, Random, Segment,
-    Summary, Table, TieOrder, Time,
+    Advance, Change, Context, Credits, Divergence, FastPaths, Hops, Impossible, LpId, Model, Output, Random,
+    Segment, Summary, Table, TieOrder, Time,
 };
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
@@ -25,11 +25,11 @@ use crate::{reducing, sampling};
 pub trait FabricKind: Sized + 'static {
     type Device: AnyDevice<Model = NetworkModel<Self>>;
 
-    /// See [`Model::hop`].
+    /// See [`FastPaths::hop`](warpsim_model::FastPaths::hop).
     #[inline(always)]
     fn hop(_network: &Network, _hops: impl Hops<NetworkModel<Self>>) {}
 
-    /// See [`Model::advancer`].
+    /// See [`FastPaths::advancer`](warpsim_model::FastPaths::advancer).
     #[inline(always)]
     fn advancer(_network: &Network) -> Option<impl Advance<NetworkModel<Self>>> {
         None::<Infallible>
@@ -47,7 +47,7 @@ pub trait FabricKind: Sized + 'static {
         handle(device, cx)
     }
 
-    /// See [`Model::expected_flows`].
+    /// See [`FastPaths::expected_flows`](warpsim_model::FastPaths::expected_flows).
     fn expected_flows(_network: &Network) -> Vec<[LpId; 2]> {
         Vec::new()
     }
@@ -163,37 +163,6 @@ impl<F: FabricKind> Model for NetworkModel<F> {
         self.placement.sender(lp, PortId(port), &*self.topology).unwrap_or(lp)
     }
 
-    fn expected_flows(&self) -> Vec<[LpId; 2]> {
-        F::expected_flows(self)
-    }
-
-    #[inline(always)]
-    fn hop(&self, hops: impl Hops<Self>) {
-        if !self.recording.events {
-            F::hop(self, hops);
-        }
-    }
-
-    #[inline(always)]
-    fn advancer(&self) -> Option<impl Advance<Self>> {
-        F::advancer(self)
-    }
-
-    #[inline(always)]
-    fn fetch_for(&self, device: &F::Device, event: &Self::Event) {
-        device.fetch_for(event);
-    }
-
-    #[inline(always)]
-    fn anticipate(&self, device: &F::Device, event: &Self::Event) {
-        device.anticipate(event, self);
-    }
-
-    #[inline]
-    fn warm_up(&self, device: &F::Device) {
-        device.warm_up();
-    }
-
     #[inline(always)]
     fn tally(&self, observation: Observation, output: &mut Output<Tally>) {
         totals::tally(observation, self, output);
@@ -234,5 +203,43 @@ impl<F: FabricKind> Model for NetworkModel<F> {
 
     fn expected_events(&self) -> Option<u64> {
         Some(warpsim_net_figures::event_estimate::expected_events(self))
+    }
+
+    #[inline(always)]
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        self
+    }
+}
+
+impl<F: FabricKind> FastPaths<Self> for NetworkModel<F> {
+    fn expected_flows(&self) -> Vec<[LpId; 2]> {
+        F::expected_flows(self)
+    }
+
+    #[inline(always)]
+    fn hop(&self, hops: impl Hops<Self>) {
+        if !self.recording.events {
+            F::hop(self, hops);
+        }
+    }
+
+    #[inline(always)]
+    fn advancer(&self) -> Option<impl Advance<Self>> {
+        F::advancer(self)
+    }
+
+    #[inline(always)]
+    fn fetch_for(&self, device: &F::Device, event: &Event<PacketOf<F>>) {
+        device.fetch_for(event);
+    }
+
+    #[inline(always)]
+    fn anticipate(&self, device: &F::Device, event: &Event<PacketOf<F>>) {
+        device.anticipate(event, self);
+    }
+
+    #[inline]
+    fn warm_up(&self, device: &F::Device) {
+        device.warm_up();
     }
 }

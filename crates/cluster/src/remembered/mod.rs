@@ -4,5 +4,5 @@ pub(crate) mod launcher_id;
 pub(crate) mod memory;
 
 pub use launcher_id::LauncherId;
-pub(crate) use memory::{MemoryFile, note_copied, remembered_alone};
+pub(crate) use memory::{FILE, MemoryFile, note_copied, remembered_alone};
 pub use memory::{LaunchersMemory, last_recorded, may_lack_a_commit, remember_commit, remembered_in};

@@ -4,7 +4,7 @@
 //! run may be about to end, and where the lookahead is too short for a quantum to pay.
 
 use warpsim_model::kernel::{Call, Envelope, Key};
-use warpsim_model::{Event, Impossible, Model};
+use warpsim_model::{Event, FastPaths, Impossible, Model};
 
 use super::calendar::quanta::Taken;
 use super::{Turn, Workspace};
@@ -50,8 +50,11 @@ impl<M: Model> Turn<'_, M> {
     pub(super) fn run_next_before(&mut self, horizon: Key) -> Result<Option<Key>, Malformed> {
         // LPs are advanced only through whole instants.
         let last = self.worker.last_real;
-        let in_run =
-            horizon.min(if self.model.advancer().is_some() { Key::at(last.time()) } else { last.next() });
+        let in_run = horizon.min(if self.model.fast_paths().advancer().is_some() {
+            Key::at(last.time())
+        } else {
+            last.next()
+        });
         match self.run_quantum(in_run) {
             Taken::Quantum(limit) => Ok(Some(limit)),
             Taken::Nothing if in_run == horizon => Ok(None),

@@ -32,7 +32,7 @@ impl Behaviour {
         Self::new(verdict, call.effects, lp)
     }
 
-    /// The same by way of the model's [hop](Model::hop), if it takes the event.
+    /// The same by way of the model's [hop](warpsim_model::FastPaths::hop), if it takes the event.
     pub fn of_hop<M: Model>(
         lp: &mut Process<M>,
         envelope: &Envelope<M::Event>,

@@ -1,7 +1,7 @@
 //! Checks `advance`, routes and narrow packets, which only a worker has: one worker runs the scenario again, and must
 //! come to what the reference does.
 
-use warpsim_model::{Impossible, LpId, Model, Time, impossible};
+use warpsim_model::{FastPaths, Impossible, LpId, Model, Time, impossible};
 
 use super::output::{End, Part, Published};
 use crate::diagnostic::show;
@@ -30,7 +30,7 @@ pub(super) fn check<M: Model>(model: &M, end: End) -> Result<(), Box<Diagnostic>
     // Calendars that are never tuned stage every quantum, so that each packet is advanced through.
     let staged = [true, false].map(|splits_calls| {
         let tuning = Tuning { splits_calls, census: usize::MAX, first_bucket: Time::MAX, ..usual.tuning };
-        model.advancer().map(|_| Options { tuning, ..usual.clone() })
+        model.fast_paths().advancer().map(|_| Options { tuning, ..usual.clone() })
     });
     let all_options = Vec::from_iter(staged.into_iter().flatten().chain([usual]));
     for until in [Some(end.time), (!end.is_partial).then_some(Time::MAX)].into_iter().flatten() {
@@ -78,7 +78,7 @@ fn reason(is_header: bool) -> Impossible {
     }
     impossible!(
         "a parallel run fails, or differs from `--sequential` in this LP's state, in what it is sent or in what is \
-         observed. `Advance` and `Model::hop` must do just what the handler does, however a call is split, and a hop's `route` \
+         observed. `Advance` and `FastPaths::hop` must do just what the handler does, however a call is split, and a hop's `route` \
          must not depend on anything that an event can change"
     )
 }

@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{Call, Effects, Envelope};
-use warpsim_model::{LpId, Model, Output, Table, Time, impossible};
+use warpsim_model::{FastPaths, LpId, Model, Output, Table, Time, impossible};
 
 use super::behaviour::{Behaviour, hash_in_any_order, reload, save};
 use super::failure::Failure;
@@ -153,7 +153,7 @@ impl<'m, M: Model> Repeater<'m, M> {
                         // A worker calls these too, so it counts what they write.
                         attempt(|| {
                             call_hints(model, &lp.state);
-                            model.anticipate(&lp.state, &envelope.event);
+                            model.fast_paths().anticipate(&lp.state, &envelope.event);
                             travel(envelope.event).ok()
                         });
                         behaviour

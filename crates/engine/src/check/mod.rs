@@ -17,7 +17,7 @@ mod travel;
 mod wires;
 
 use warpsim_model::kernel::{Call, Effects, Envelope, Key};
-use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
+use warpsim_model::{FastPaths, Impossible, LpId, Model, Output, Time, impossible};
 
 use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
@@ -134,7 +134,7 @@ impl<'m, M: Model> Checker<'m, M> {
             statistics.map_or(Ok(()), |saved| isolation.note(Occasion::Conclude(end), saved))?;
             isolation.conclude()
         })?;
-        if self.model.advancer().is_some() || self.on_links.are_used {
+        if self.model.fast_paths().advancer().is_some() || self.on_links.are_used {
             fast_paths::check(self.model, end).map_err(Failure::Handler)?;
         }
         Ok(if end.is_partial { Pause::Reached } else { Pause::Ended })

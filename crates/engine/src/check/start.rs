@@ -1,7 +1,7 @@
 //! Checks that `start` depends only on the model and on its LP, since each worker starts only some of the LPs.
 
 use warpsim_model::kernel::{self, Call, Counters, Key};
-use warpsim_model::{Impossible, LpId, Model, impossible};
+use warpsim_model::{FastPaths, Impossible, LpId, Model, impossible};
 
 use super::behaviour::{Behaviour, save};
 use super::travel::check_send;
@@ -39,5 +39,5 @@ pub(super) fn check_start<M: Model>(
 
 /// Only the parallel engine needs this, so a panic in it would show nowhere else.
 pub(super) fn call_hints<M: Model>(model: &M, state: &M::Lp) {
-    hook("`warm_up`", || model.warm_up(state));
+    hook("`warm_up`", || model.fast_paths().warm_up(state));
 }

@@ -1,4 +1,4 @@
-//! Checks what is sent over [wires](warpsim_model::Wires), and that a [hop](Model::hop) does what the handler does.
+//! Checks what is sent over [wires](warpsim_model::Wires), and that a [hop](warpsim_model::FastPaths::hop) does what the handler does.
 
 use std::collections::HashSet;
 
@@ -55,7 +55,7 @@ pub(super) fn check_hop<M: Model>(
     call.effects.clear();
     ensure!(
         Behaviour::of_hop(&mut lp, envelope, call)? == *expected,
-        "`Model::hop` must do just what the handler does, or else change nothing and return false"
+        "`FastPaths::hop` must do just what the handler does, or else change nothing and return false"
     );
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use warpsim_model::kernel::{Call, Effects, Envelope, Key, copy_fresh};
-use warpsim_model::{LpId, Model, Output, Time, touch};
+use warpsim_model::{FastPaths, LpId, Model, Output, Time, touch};
 
 use super::watcher::Watcher;
 use crate::Totals;
@@ -158,7 +158,7 @@ impl<M: Model, W: Watcher<M>> Part<M, W> {
         let events_before = self.totals.events();
         if self.is_busy {
             touch(&self.lps);
-            self.lps.iter().for_each(|lp| model.warm_up(&lp.state));
+            self.lps.iter().for_each(|lp| model.fast_paths().warm_up(&lp.state));
             self.calendar.warm_up(horizon);
             self.watcher.warm_up();
         }

@@ -45,7 +45,7 @@ use pool::Task;
 use review::Review;
 pub use transport::{NoPeers, Transport, has_report};
 use warpsim_model::kernel::{Key, Rows};
-use warpsim_model::{LpId, Model, Output, Time};
+use warpsim_model::{FastPaths, LpId, Model, Output, Time};
 
 pub use crate::block::FastPathFailure;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
@@ -420,7 +420,7 @@ impl<'p, M: Model> Worker<'p, M> {
         let round = self.participant.closing().expect("it finished the last task");
         let report = round.control.gather(&round.outputs);
         let Coordinator { balancer, plan, .. } = &mut *round.control;
-        balancer.set_advancing(self.model.advancer().is_some());
+        balancer.set_advancing(self.model.fast_paths().advancer().is_some());
         if balancer.note_round(report.processed, report.window.work)
             || balancer.postponed.is_some() && plan.mode.long_window().is_none()
         {

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::sequential::simulate;
 use warpsim_engine::worker::Optimism;
 use warpsim_model::{
-    Advance, Context, Event, Header, Impossible, LpId, Model, Output, Packets, Portable, Segment, Time,
-    ensure, mix,
+    Advance, Context, Event, FastPaths, Header, Impossible, LpId, Model, Output, Packets, Portable, Segment,
+    Time, ensure, mix,
 };
 
 use crate::{assert_named, host};
@@ -129,10 +129,6 @@ impl Model for Tickers {
         LpId(port.into())
     }
 
-    fn advancer(&self) -> Option<impl Advance<Self>> {
-        Some(self)
-    }
-
     fn start(&self, cx: &mut Context<Self>) -> Ticker {
         cx.wake_at(Time(50), Happening::Tick);
         Ticker { past: cx.random().bits(), next_tick: Time(50) }
@@ -162,6 +158,17 @@ impl Model for Tickers {
 
     fn finish(&self, _: LpId, _: &Ticker, _: Time, _: &mut Output<()>) {
         assert!(self.can_finish);
+    }
+
+    #[inline(always)]
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        self
+    }
+}
+
+impl FastPaths<Self> for Tickers {
+    fn advancer(&self) -> Option<impl Advance<Self>> {
+        Some(self)
     }
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
 use warpsim_engine::{catch_hook_panics, sequential};
 use warpsim_model::{
-    Cell, Column, Context, Event, Impossible, LpId, Model, Output, Packed, Portable, Segment, Sum, Summary,
-    Table, TableId, Time, ensure,
+    Cell, Column, Context, Event, FastPaths, Impossible, LpId, Model, Output, Packed, Portable, Segment, Sum,
+    Summary, Table, TableId, Time, ensure,
 };
 
 const LPS: u32 = 50;
@@ -123,10 +123,6 @@ impl Model for Clocks {
         Ok(())
     }
 
-    fn warm_up(&self, &sum: &u64) {
-        assert!(self.habit != Habit::PanicsInWarmUp || sum < 1000);
-    }
-
     fn tally(&self, value: u64, output: &mut Output<Sum>) {
         let number = if self.habit == Habit::NumbersRows { self.shared.fetch_add(1, Relaxed) } else { value };
         output.record(TableId(0), &[Cell(number)]);
@@ -142,6 +138,17 @@ impl Model for Clocks {
         let score =
             output.statistics ^ self.shared(Habit::CountsForConclude) ^ self.order(Habit::HashesInConclude);
         Summary { json: [("score".to_owned(), score.into())].into_iter().collect(), ..Summary::default() }
+    }
+
+    #[inline(always)]
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        self
+    }
+}
+
+impl FastPaths<Self> for Clocks {
+    fn warm_up(&self, &sum: &u64) {
+        assert!(self.habit != Habit::PanicsInWarmUp || sum < 1000);
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Optimism;
 use warpsim_engine::{check, sequential};
 use warpsim_model::{
-    Context, Event, Header, Hops, Impossible, Link, LpId, Model, Portable, Segment, Time, Wires,
+    Context, Event, FastPaths, Header, Hops, Impossible, Link, LpId, Model, Portable, Segment, Time, Wires,
 };
 
 use crate::{assert_named, host};
@@ -93,6 +93,13 @@ impl Model for Ring {
         Ok(())
     }
 
+    #[inline(always)]
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        self
+    }
+}
+
+impl FastPaths<Self> for Ring {
     fn hop(&self, hops: impl Hops<Self>) {
         if *self == Self::RoutesByItsState {
             return hops.each_routed(
@@ -133,7 +140,7 @@ fn a_port_that_names_another_sender_is_named() {
 #[test]
 fn a_hop_that_differs_from_the_handler_or_declines_after_a_change_is_named() {
     for model in [Ring::HopsWithoutCounting, Ring::CountsAndDeclines] {
-        assert_named(&model, "`Model::hop`");
+        assert_named(&model, "`FastPaths::hop`");
     }
 }
 

@@ -8,7 +8,7 @@ use crate::{LpId, Model, touch};
 /// A position has so many bits.
 const POSITION_BITS: u32 = u16::BITS - 1;
 
-/// The stage of the switches. No other LP is offered a [hop](Model::hop).
+/// The stage of the switches. No other LP is offered a [hop](crate::FastPaths::hop).
 pub const SWITCHES: usize = 0;
 
 /// The stage in which an LP runs.

@@ -12,13 +12,18 @@ use warpsim_net_topology::routing::LoadCache;
 
 use super::way::{Chart, Way};
 use super::{Exit, Queues, Router};
-use crate::device::Device;
 use crate::model::{CreditModel, Wires};
 use crate::port::{Port, Slot};
 use crate::ports::Ports;
 
 /// A packet's input, and its header as the engine sees it.
 type Arrival<'a> = (PortId, &'a warpsim_model::Header);
+
+/// The state of an LP, which need not be a router.
+pub trait MaybeRouter {
+    fn router(&self) -> Option<&Router>;
+    fn router_mut(&mut self) -> Option<&mut Router>;
+}
 
 /// Offers the express hop to the packets at some routers.
 #[inline(always)]
@@ -36,7 +41,7 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
         }),
         #[inline(always)]
         move |device, input, words| {
-            let Device::Router(router) = device else { return Way::UNDECIDED.0 };
+            let Some(router) = device.router() else { return Way::UNDECIDED.0 };
             router.fetch_port(PortId(input));
             let Some(header) = Header::of_direct(words) else {
                 std::hint::cold_path();
@@ -53,7 +58,8 @@ pub fn offer(network: &Network, hops: impl Hops<CreditModel>) {
         },
         #[inline(always)]
         move |device, input, words, way, wires| {
-            let (Device::Router(router @ Router { is_express: true, .. }), input) = (device, PortId(input))
+            let (Some(router @ Router { is_express: true, .. }), input) =
+                (device.router_mut(), PortId(input))
             else {
                 return declined();
             };
@@ -79,8 +85,8 @@ fn as_chart<F: Fn(warpsim_model::LpId, u16, &warpsim_model::Header) -> u64>(way:
 }
 
 #[inline(always)]
-fn fetch_ports(device: &Device, input: u16, way: u64) {
-    if let Device::Router(router) = device {
+fn fetch_ports(device: &impl MaybeRouter, input: u16, way: u64) {
+    if let Some(router) = device.router() {
         router.fetch_port(PortId(input));
         router.fetch_port(Way(way).hop().output);
     }

@@ -11,7 +11,7 @@ const MOST_SAMPLES: u32 = 1 << 20;
 /// If each leaf talks to so many others, there is nothing to keep together.
 const MOST_PARTNERS: usize = 16;
 
-/// See [`Model::expected_flows`](warpsim_model::Model::expected_flows). With whole switches there are none, since a packet between
+/// See [`FastPaths::expected_flows`](warpsim_model::FastPaths::expected_flows). With whole switches there are none, since a packet between
 /// two leaves would visit the host of their spine all the same. Nor are there any if some packets climb higher than that.
 pub fn expected(Network { placement, topology, servers, traffic, .. }: &Network) -> Vec<[LpId; 2]> {
     let (mut flows, random) = (BTreeSet::new(), &mut Random::new(0, 0));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use warpsim_model::{LpId, Model};
+use warpsim_model::{FastPaths, LpId, Model};
 use warpsim_network::with_model;
 
 use crate::study::*;
@@ -112,7 +112,7 @@ fn the_expected_flows_of_a_step_join_the_leaves_of_each_rail_in_each_pod() {
     let pairs = with_model!(network, |model| {
         let leaf = |lp: LpId| model.name(lp).trim_start_matches("router ").parse::<u32>().unwrap();
         BTreeSet::from_iter(
-            model.expected_flows().into_iter().map(|flow| flow.map(leaf)).filter(|[a, b]| a < b),
+            model.fast_paths().expected_flows().into_iter().map(|flow| flow.map(leaf)).filter(|[a, b]| a < b),
         )
     });
     assert_eq!(pairs, [0, 1, 2, 3, 8, 9, 10, 11].map(|leaf| [leaf, leaf + 4]).into());

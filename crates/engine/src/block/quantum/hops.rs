@@ -1,9 +1,9 @@
-//! The innermost loop for switches, which the model fills in with its [hop](Model::hop).
+//! The innermost loop for switches, which the model fills in with its [hop](warpsim_model::FastPaths::hop).
 
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Narrow, only_with_avx512, with_avx2};
-use warpsim_model::{Event, Header, Hops, Impossible, LpId, Model, Wires};
+use warpsim_model::{Event, FastPaths, Header, Hops, Impossible, LpId, Model, Wires};
 
 use super::run::Run;
 use crate::block::calendar::sorting::Ticket;
@@ -29,7 +29,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
         let (model, is_cold) = (self.run.call.model, self.run.is_cold);
         let route = |switch: &M::Lp, port, header: &Header| {
             if is_cold && let Some(event) = &M::Event::from_packet(port, header) {
-                hook("`anticipate`", || model.anticipate(switch, event));
+                hook("`anticipate`", || model.fast_paths().anticipate(switch, event));
             }
             0
         };

@@ -1,7 +1,7 @@
 //! The loops that run a quantum's [leaders](crate::block::lineup), one likeness after another.
 
 use warpsim_model::kernel::Narrow;
-use warpsim_model::{Event, Impossible, LpId, Model, prefetch_at};
+use warpsim_model::{Event, FastPaths, Impossible, LpId, Model, prefetch_at};
 
 use super::run::{Run, Running};
 use crate::current_event::CurrentEvent;
@@ -57,7 +57,7 @@ impl<M: Model> Run<'_, M> {
                 hook(
                     "`fetch_for`",
                     #[inline(always)]
-                    || self.call.model.fetch_for(&lp.process.state, event),
+                    || self.call.model.fast_paths().fetch_for(&lp.process.state, event),
                 );
             },
         );

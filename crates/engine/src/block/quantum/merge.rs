@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use warpsim_model::kernel::{Key, copy_fresh};
-use warpsim_model::{Impossible, LpId, Model};
+use warpsim_model::{FastPaths, Impossible, LpId, Model};
 
 use super::hops::Streak;
 use super::run::{Run, Running};
@@ -122,7 +122,7 @@ impl<M: Model> Run<'_, M> {
             let end = self.late.peek().map_or(u32::MAX, |late| late.0.0).min(alarm.unwrap_or(u32::MAX));
             self.begin_hops();
             let (model, mut verdict) = (self.call.model, None);
-            model.hop(Streak { run: self, end, verdict: &mut verdict });
+            model.fast_paths().hop(Streak { run: self, end, verdict: &mut verdict });
             let Some(verdict) = verdict else { return Ok(false) };
             verdict?;
             self.attend()?;

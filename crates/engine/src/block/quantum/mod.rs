@@ -26,7 +26,7 @@ mod run;
 use order::Order;
 use run::{Run, Running};
 use warpsim_model::kernel::{Call, Contents, DOWNLINK, Key, Narrow, STAGES, SWITCHES, Stub, prefetch_head};
-use warpsim_model::{LpId, Model, Time};
+use warpsim_model::{FastPaths, LpId, Model, Time};
 
 use super::calendar::quanta::Taken;
 use super::lineup::Lineup;
@@ -53,14 +53,14 @@ impl<M: Model> Turn<'_, M> {
         let (places, is_small) =
             (calendar.places(), size_of_val(&lps[..]) as u64 + BYTES_AN_EVENT * *last_cost <= WARM_BYTES);
         // An LP that is advanced is fetched just before.
-        let advances = self.model.advancer().is_some() && calendar.is_staged();
+        let advances = self.model.fast_paths().advancer().is_some() && calendar.is_staged();
         for (stage, warmth) in warmth.iter_mut().enumerate() {
             let (events, count) = (std::mem::take(&mut warmth.events), places.count(stage));
             warmth.is_warm = events >= BUSY * count && is_small && !advances;
             if warmth.is_warm && count > 0 {
                 // Their heads say where the rest is.
                 places.members(stage).for_each(|lp| prefetch_head(&lps[lp]));
-                let warm_up = |lp: usize| self.model.warm_up(&lps[lp].process.state);
+                let warm_up = |lp: usize| self.model.fast_paths().warm_up(&lps[lp].process.state);
                 hook("`warm_up`", || places.members(stage).for_each(warm_up));
             }
         }
@@ -172,7 +172,7 @@ impl<M: Model> Turn<'_, M> {
 
     #[inline]
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
-        let advancer = self.model.advancer().filter(|_| self.may_advance(stage, limit));
+        let advancer = self.model.fast_paths().advancer().filter(|_| self.may_advance(stage, limit));
         let may_group = advancer.is_some() && !self.block.has_history() && self.block.suspended.is_empty();
         let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
         let QuantumRoom { due, sorter, turns, late, unusual, notes, lineup, ways, .. } = quantum_room;
@@ -182,7 +182,7 @@ impl<M: Model> Turn<'_, M> {
         let is_fast = !self.setup.is_cautious;
         let has_leaders = stage.is_some_and(|stage| {
             let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
-            stage != SWITCHES && self.model.advancer().is_none() && range.contains(&events)
+            stage != SWITCHES && self.model.fast_paths().advancer().is_none() && range.contains(&events)
         });
         let (order, tickets, leaders, packet_tickets) = if has_leaders {
             lineup.arrange(
@@ -251,7 +251,7 @@ impl<M: Model> Turn<'_, M> {
         let Run { alarms, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
         effects.quantum.close();
-        let wake_ups = match self.model.advancer() {
+        let wake_ups = match self.model.fast_paths().advancer() {
             Some(_) => due.events.iter().filter(|it| it.key.is_wake_up()).count(),
             None => 0,
         };

@@ -14,8 +14,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Advance, Cell, Context, Credit, Credits, Event, Header, Hops, Impossible, Link, LpId, Model, Output,
-    PORTS, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
+    Advance, Cell, Context, Credit, Credits, Event, FastPaths, Header, Hops, Impossible, Link, LpId, Model,
+    Output, PORTS, Portable, Random, Segment, TableId, Time, Wires, ensure, impossible, mix,
 };
 
 use self::advance::Advancer;
@@ -393,6 +393,25 @@ impl Model for Tangle {
         LpId(u32::from(port) / WALLETS as u32)
     }
 
+    fn tally(&self, row: Row, output: &mut Output<()>) {
+        self.extras.trip(Flaw::Tally, row[4].0);
+        output.record(EVENTS, &row);
+    }
+
+    fn finish(&self, id: LpId, node: &Node, end: Time, output: &mut Output<()>) {
+        self.extras.trip(Flaw::Finish, node.stamp);
+        let row: Row =
+            [id.0.into(), end.0, node.acknowledged.into(), node.stamp, hash(&format!("{node:?}"))].map(Cell);
+        output.record(STATES, &row);
+    }
+
+    #[inline(always)]
+    fn fast_paths(&self) -> &impl FastPaths<Self> {
+        self
+    }
+}
+
+impl FastPaths<Self> for Tangle {
     fn hop(&self, hops: impl Hops<Self>) {
         if !self.extras.has_hops {
             return;
@@ -421,18 +440,6 @@ impl Model for Tangle {
 
     fn advancer(&self) -> Option<impl Advance<Self>> {
         self.extras.advances.then_some(Advancer { model: self, stamp: 0 })
-    }
-
-    fn tally(&self, row: Row, output: &mut Output<()>) {
-        self.extras.trip(Flaw::Tally, row[4].0);
-        output.record(EVENTS, &row);
-    }
-
-    fn finish(&self, id: LpId, node: &Node, end: Time, output: &mut Output<()>) {
-        self.extras.trip(Flaw::Finish, node.stamp);
-        let row: Row =
-            [id.0.into(), end.0, node.acknowledged.into(), node.stamp, hash(&format!("{node:?}"))].map(Cell);
-        output.record(STATES, &row);
     }
 }
 
