@@ -7,8 +7,9 @@ use warpsim_net_figures::totals::Tally;
 
 use crate::device::Device;
 use crate::group::Shared;
+use crate::group::clock::Clock;
 use crate::group::payoff::Payoff;
-use crate::group::rows::{Clock, Rows};
+use crate::group::rows::Rows;
 use crate::model::{Context, EthernetModel, Event};
 use crate::nic::lanes::Lanes;
 use crate::switch::Switch;

@@ -12,6 +12,7 @@
 //! One that meets anything else stops, and the general code takes that output or that NIC through the rest of the quantum.
 //! [`Leaf`](crate::leaf::Leaf) puts them together. The handler never has a group, so the reference checks all of this.
 
+pub mod clock;
 pub mod payoff;
 pub mod rows;
 mod shared;

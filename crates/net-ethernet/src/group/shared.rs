@@ -10,8 +10,9 @@ use warpsim_net_base::link::LinkKind;
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
+use super::clock::{Clock, NEVER};
 use super::payoff::Payoff;
-use super::rows::{ACKS, Clock, DATA, NEVER, Rows};
+use super::rows::{ACKS, DATA, Rows};
 use super::ticket::Ticket;
 
 #[derive(Portable)]

@@ -5,7 +5,7 @@ use warpsim_net_base::ids::{EndpointId, PortId};
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
-use super::rows::{Clock, NEVER};
+use super::clock::{Clock, NEVER};
 use super::vector::{Column, Vector, WIDTH};
 
 const FLAGS_SHIFT: u32 = Frame::ENDPOINTS.ilog2();

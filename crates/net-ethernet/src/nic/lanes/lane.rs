@@ -4,7 +4,7 @@ use warpsim_model::{Link, Portable, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::wire::frame::Frame;
 
-use crate::group::rows::Clock;
+use crate::group::clock::Clock;
 use crate::model::Context;
 use crate::nic::connection::Connection;
 use crate::nic::handle::Handle;

@@ -4,7 +4,8 @@
 use warpsim_model::Portable;
 use warpsim_net_design::nic::NicDesign;
 
-use crate::group::rows::{ACKS, DATA, NEVER, Step};
+use crate::group::clock::{NEVER, Step};
+use crate::group::rows::{ACKS, DATA};
 use crate::group::ticket::{Ticket, Tickets};
 use crate::group::vector::{Column, Vector, WIDTH};
 

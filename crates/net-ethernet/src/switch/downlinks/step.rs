@@ -3,7 +3,7 @@
 
 use warpsim_model::Portable;
 
-use crate::group::rows::{NEVER, Step};
+use crate::group::clock::{NEVER, Step};
 use crate::group::ticket::{Ticket, Tickets};
 use crate::group::vector::{Column, Vector};
 
