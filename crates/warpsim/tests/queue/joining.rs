@@ -134,7 +134,7 @@ fn when_copies_are_too_many_for_the_sweep_they_are_kept_by_machines_even_while_i
     let first = join(&workdir, &address, "a");
     await_running(&mut sweep, 1);
     let _keeper = join_held_at_the_start(&workdir, &address, "b");
-    await_copy(&workdir, &mut sweep, "b/shelf");
+    await_copy(&workdir, &mut sweep, "b/warpsim-machine-0/shelf");
     drop(sweep);
     signal(&first, Signal::KILL);
     _ = fs::remove_dir_all(workdir.path("out/dealt"));
@@ -155,6 +155,55 @@ fn a_machine_that_is_told_to_end_hands_its_checkpoint_over() {
 }
 
 #[test]
+fn a_stopped_sweep_goes_on_on_new_machines_though_the_old_ones_kept_the_copies() {
+    let (workdir, flags) = (workdir(0), "--seeds 1 --checkpoint-every 200ms --checkpoint-traffic 1B");
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let first = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    let keeper = join(&workdir, &address, "b");
+    await_copy(&workdir, &mut sweep, "b/warpsim-machine-0/shelf");
+    _ = fs::remove_dir_all(workdir.path("out/dealt"));
+    kill_process(Pid::from_child(&sweep.child), Signal::TERM).unwrap();
+    assert_eq!(sweep.finish().0, Some(1));
+    drop((first, keeper));
+    let (sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let _new = join_held_at_the_start(&workdir, &address, "c");
+    assert_goes_on_elsewhere(&workdir, sweep);
+}
+
+#[test]
+fn machines_may_share_a_folder_and_leave_the_runs_that_it_has_alone() {
+    let workdir = workdir(0);
+    assert!(command(&workdir, "sweep design.toml --seeds 2 --out out").output().unwrap().status.success());
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 4");
+    let _machines = [(); 2].map(|()| join(&workdir, &address, "out/runs"));
+    await_running(&mut sweep, 2);
+    workdir.release();
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 4");
+}
+
+#[test]
+fn a_sweep_that_is_started_again_copies_the_checkpoints_of_the_runs_under_way_at_once() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let _machine = join(&workdir, &address, "a");
+    sweep.wait_for(|line| committed(line) > 0);
+    drop(sweep);
+    // A progress line comes every quarter of a second at most, and an ordinary copy after 30 s at the earliest.
+    let (mut sweep, mut lines) = (listen(&workdir, &address, "--seeds 1").0, 0);
+    sweep.wait_for(|line| line["type"] == "run_started");
+    sweep.wait_for(|_| {
+        lines += 1;
+        assert!(lines < 80, "no copy was made");
+        !files_in(&workdir, "out/dealt/shelf", "contents").is_empty()
+    });
+}
+
+#[test]
 fn machines_finish_their_runs_while_the_sweep_is_dead_and_none_is_computed_again() {
     let workdir = workdir(0);
     workdir.hold_back();
@@ -163,7 +212,9 @@ fn machines_finish_their_runs_while_the_sweep_is_dead_and_none_is_computed_again
     await_running(&mut sweep, 2);
     drop(sweep);
     workdir.release();
-    let finished = |name| ["a", "b"].map(|folder| files_in(&workdir, folder, name)).concat();
+    let finished = |name| {
+        ["a", "b"].map(|folder| files_in(&workdir, &format!("{folder}/warpsim-machine-0"), name)).concat()
+    };
     eventually(|| finished("result.json").len() == 2);
     let timings = finished("run.json");
     assert_eq!(listen(&workdir, &address, "--seeds 4").0.finish().0, Some(0));

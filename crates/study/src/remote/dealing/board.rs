@@ -233,7 +233,8 @@ impl Board {
             copying,
             racing,
         };
-        self.tasks.insert(run.clone(), task);
+        // Nobody knows how old the copy is of a run that has gone on by itself.
+        self.tasks.entry(run.clone()).insert_entry(task).get_mut().copying.is_urgent = offered.is_some();
         self.add_attempt(run, host, resources);
         Some((host, resources))
     }

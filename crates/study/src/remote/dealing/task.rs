@@ -77,7 +77,7 @@ pub(super) struct Copying {
     pub taken_at: Option<Duration>,
     pub not_before: Duration,
     pub bytes: Option<u64>,
-    /// Whether a race waits for the next.
+    /// Whether the next is to be made at once, as before a race.
     pub is_urgent: bool,
 }
 

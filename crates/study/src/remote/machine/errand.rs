@@ -220,11 +220,10 @@ impl Work {
     }
 
     fn follow(&mut self, mut run: ChildRun, job: &Job) {
-        let mut keepers = None;
         while !run.has_ended() {
             lock(&self.standing).progress = run.progress();
             match self.put_off.pop_front().or_else(|| self.messages.try_recv().ok()) {
-                Some(Message::Copy(places)) => self.copy(job, keepers.insert(places)),
+                Some(Message::Copy(keepers)) => self.copy(job, &keepers),
                 Some(Message::Preempt) => run.preempt(),
                 Some(Message::Abandon) => return,
                 Some(Message::Answer(..) | Message::Unlinked) => {}
@@ -234,7 +233,8 @@ impl Work {
         lock(&self.standing).running = None;
         let (post, ending) = (self.post(), self.ending_of(&mut run));
         if matches!(ending, Ending::Stopped) && !post.study.is_closed() {
-            self.copy(job, &keepers.unwrap_or_default());
+            // The last goes to the study, since other machines may be about to go too.
+            self.copy(job, &[]);
         }
         post.end(run.log(), ending);
     }

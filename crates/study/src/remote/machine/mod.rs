@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -50,6 +50,8 @@ use crate::{directory, display};
 
 /// What a study that logs in gives as its address.
 pub(super) const BY_LOGIN: &str = "-";
+/// A machine that joins works in a subfolder of its `--out`, whose name is this and a number.
+const SUBFOLDER: &str = "warpsim-machine-";
 /// How often a machine looks for signals.
 const TICK: Duration = Duration::from_millis(200);
 /// It syncs this file so often. A machine whose disk hangs thus falls silent, and its runs go elsewhere.
@@ -153,10 +155,23 @@ fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
         return Err(Failure::BadInput(miette!(help = help, "{} is no name:port", flags.address)));
     }
     let secret = shared_secret()?;
-    let folder = directory::hold(&std::path::absolute(&flags.out).while_("finding --out")?)?;
-    let lock = warpsim_cluster::lock(&folder, true)?;
+    let (folder, lock) = take_a_subfolder(&std::path::absolute(&flags.out).while_("finding --out")?)?;
     let events = uplink::keep_calling(flags.address.clone(), &secret, flags.patience).while_("starting")?;
     Ok((events, folder, secret, lock))
+}
+
+/// The first that no other process has. Machines may share a home, and what else is in `out` is the user's.
+fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
+    directory::make(out)?;
+    for number in 0.. {
+        let folder = out.join(format!("{SUBFOLDER}{number}"));
+        directory::make(&folder)?;
+        let lock = Lock::try_take(&folder.join(LOCK), true);
+        if let Some(lock) = lock.while_(format_args!("locking {}", folder.display()))? {
+            return Ok((directory::hold(&folder)?, lock));
+        }
+    }
+    unreachable!("there are fewer processes than numbers")
 }
 
 /// Returns its port. A machine can do without one.
@@ -266,7 +281,7 @@ impl Machine {
         if RunName::all_in(folder).is_empty() {
             [PROBE.0, LOCK].iter().for_each(|name| _ = fs::remove_file(folder.join(name)));
             // After a login, also the folder of all hosts, and the study's own if it is only here for those.
-            let levels = if *trusts_study { 3 } else { 1 };
+            let levels = if *trusts_study { 3 } else { 2 };
             held::name_of(folder).ancestors().take(levels).for_each(|it| _ = fs::remove_dir(it));
         }
     }
