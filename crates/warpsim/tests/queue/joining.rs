@@ -204,6 +204,28 @@ fn a_sweep_that_is_started_again_copies_the_checkpoints_of_the_runs_under_way_at
 }
 
 #[test]
+fn a_machine_that_comes_back_with_a_damaged_copy_of_the_scenarios_files_fetches_them_again() {
+    let workdir = workdir(0);
+    fs::write(workdir.path("ring.csv"), "0,1\n1,2\n2,3\n3,4\n4,0\n0,2\n").unwrap();
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 2");
+    let first = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    signal(&first, Signal::KILL);
+    drop(first);
+    let mut inputs = fs::read_dir(workdir.path("a/warpsim-machine-0/shelf/inputs")).unwrap();
+    let file = inputs.next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&file).unwrap();
+    // The last link then leads to another router.
+    *bytes.iter_mut().rfind(|byte| **byte == b'2').unwrap() = b'3';
+    fs::write(file, bytes).unwrap();
+    workdir.release();
+    let _again = join(&workdir, &address, "a");
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 2");
+}
+
+#[test]
 fn machines_finish_their_runs_while_the_sweep_is_dead_and_none_is_computed_again() {
     let workdir = workdir(0);
     workdir.hold_back();

@@ -190,7 +190,11 @@ impl Work {
         let scratch = (!shop.trusts_study).then_some(&*shop.folder);
         let run = ChildRun::start_job(0, (&job, Origin::Sent { scratch }), &self.folder, resources, &flags);
         lock(&self.standing).running = run.as_ref().ok().map(|_| resources);
-        self.follow(run.map_err(|failure| failure.to_string())?, &job);
+        let mut run = run.map_err(|failure| failure.to_string())?;
+        self.follow(&mut run, &job);
+        if run.has_ended() && run.failure().is_some() {
+            self.doubt_large_files(assignment.large_files.into_values());
+        }
         Ok(())
     }
 
@@ -219,7 +223,7 @@ impl Work {
         }
     }
 
-    fn follow(&mut self, mut run: ChildRun, job: &Job) {
+    fn follow(&mut self, run: &mut ChildRun, job: &Job) {
         while !run.has_ended() {
             lock(&self.standing).progress = run.progress();
             match self.put_off.pop_front().or_else(|| self.messages.try_recv().ok()) {
@@ -231,7 +235,7 @@ impl Work {
             }
         }
         lock(&self.standing).running = None;
-        let (post, ending) = (self.post(), self.ending_of(&mut run));
+        let (post, ending) = (self.post(), self.ending_of(run));
         if matches!(ending, Ending::Stopped) && !post.study.is_closed() {
             // The last goes to the study, since other machines may be about to go too.
             self.copy(job, &[]);

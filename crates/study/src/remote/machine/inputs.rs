@@ -23,7 +23,14 @@ impl Work {
         let (mut sets, mut job) = (lock(&shop.file_sets), assignment.job.clone());
         if let Some(key) = assignment.files {
             if let Entry::Vacant(place) = sets.entry(key) {
-                let packed = own::read(&self.fetch(key)?)?;
+                // The run takes these for its scenario's, so nothing later would notice damage.
+                let is_sound = |packed: &Vec<u8>| Key::of(&serde_bytes::Bytes::new(packed)) == key;
+                let mut packed = own::read(&self.fetch(key, false)?)?;
+                if !is_sound(&packed) {
+                    packed = Some(own::read(&self.fetch(key, true)?)?)
+                        .filter(is_sound)
+                        .ok_or(io::ErrorKind::InvalidData)?;
+                }
                 let plain = lz4_flex::block::decompress_size_prepended(&packed).map_err(io::Error::other)?;
                 place.insert(postcard::from_bytes(&plain).map_err(io::Error::other)?);
             }
@@ -32,13 +39,19 @@ impl Work {
         for (name, place) in &mut job.large_files {
             if !(shop.trusts_study && Path::new(place).is_file()) {
                 let key = assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
-                *place = held::name_of(&self.fetch(*key)?).to_string_lossy().into_owned();
+                *place = held::name_of(&self.fetch(*key, false)?).to_string_lossy().into_owned();
             }
         }
         Ok(job)
     }
 
-    fn fetch(&mut self, key: Key) -> io::Result<PathBuf> {
+    /// A run checks its large files itself, and fails if one is damaged. So they are then fetched again.
+    pub(super) fn doubt_large_files(&self, keys: impl Iterator<Item = Key>) {
+        keys.for_each(|key| _ = fs::remove_file(self.shop.shelf.input(key)));
+    }
+
+    /// One that `is_damaged` is fetched again, from the study.
+    fn fetch(&mut self, key: Key, is_damaged: bool) -> io::Result<PathBuf> {
         let (shelf, study) = (self.shop.shelf.clone(), self.post().study);
         let file = shelf.input(key);
         let draft = file.with_extension("part");
@@ -48,7 +61,9 @@ impl Work {
             fetched.and_then(|()| fs::rename(&draft, &file)).inspect_err(|_| _ = fs::remove_file(&draft))
         };
         let mut outcome = Ok(());
-        if !file.exists() {
+        if is_damaged {
+            outcome = self.visit(&Keeper::Study, get);
+        } else if !file.exists() {
             outcome = self.await_source(key).and_then(|source| match self.visit(&source, get) {
                 Err(_) if source != Keeper::Study => self.visit(&Keeper::Study, get),
                 outcome => outcome,
