@@ -58,3 +58,53 @@ Six cores can't show what a thousand real machines do to one sweep's network and
 
 *Useful* is fixed beforehand. It is the processor time that each run's finishing process took for events and messages, scaled up by the events that it did not have to compute. Starting, checkpoints, copies, lost work, races and idle time are not useful.
 It is divided by the time for which machines were up, from the first run's start to the sweep's exit.
+
+## The trial on VMs
+
+**The table was one machine's. The share of useful time was 72%, so the aim of 85% is missed.**
+
+A rehearsal on ten machines lasted 158 s, with one destroyed, one crashed, one cut off and the sweep killed once. It gave 86%.
+
+Then 999 one-core VMs joined a sweep on a four-core one. It had 2,380 runs of `corvane-19k` with 750 to 3,000 messages for each endpoint, which took 54 to 229 s on the median machine. Machines differed by up to two times.
+It was to last 15 minutes. But starting the VMs and copying the program to them took 14 of the 24 minutes that could be spent, so it was cut to seven. All trials together took 356 core-hours.
+
+| at, s | what happened |
+| --- | --- |
+| 4 | All 999 had joined and had a run. |
+| 89 | 25 lost power, and joined again 18 s later. |
+| 129 to 145 | 25 were destroyed. |
+| 169 to 235 | 10 were paused and 15 cut off, for about 40 s each. |
+| 271 | The sweep was killed, and listened again 3 s later. After 5 s more all 974 machines were back, with their runs. |
+| 294 | The last waiting run was dealt. |
+| 309 to 322 | 25 more were destroyed. |
+| 355 | 99% of the runs were over. |
+| 424 | The last was over. The table took 2 s more. |
+
+The runs repeat 14 computations under 170 names. All 204,680 cells of `results.csv` but for timings, names and folders were those of the 14 on one machine, and so were the 966 tables that were compared. No sound machine was given up.
+
+| of 414,000 core-seconds for which machines were up | share |
+| --- | --- |
+| useful | 72.1% |
+| no run was left to deal: idle, or in one of 568 races | 23% |
+| all else: starts, checkpoints, copies, lost work, and the sweep's restart | 5% |
+
+Counting the time for which machines were down as well, 70.1% was useful.
+
+**So the loss is the end, which lasted 132 s.** Half of that is the last runs' own length, about a minute. The other half is six runs whose machines were destroyed after the last run had been dealt: they were missed after 15 s, and then began nearly afresh.
+With the same end and the same 5%, a sweep of 15 minutes would be about 85% useful, and one of an hour 92%. That is arithmetic, and was not measured.
+
+The sweep was no bottleneck. It used a tenth to two thirds of one core, and took in 27 MB/s at most, nearly all of it results. The checkpoints' copies stayed among the machines.
+Its memory grew with the results that arrived, to 1.1 GB in each of its two starts. The growth slowed near a megabyte for each link. Its cause was not found.
+
+What would shorten the end, untried: an idle machine is now chosen by its number, though the runs that it has finished tell its speed. And a run could be challenged as soon as its machine has missed one ping.
+
+## Faults that were found afterwards
+
+The trial ran without these mends. The first came from its record, and the others were found independently.
+
+| fault | mend |
+| --- | --- |
+| After a restart the sweep counted a copy's age from then, so a run could lose up to 80 s. | A run that is taken up is copied at once. |
+| A machine ran a damaged copy of a scenario's files, and **the table was wrong.** | They are checked against their hash. A run checks large ones itself. |
+| `join --out DIR` **removed finished runs** that it found there, and two machines could not share a home. | Each takes a numbered subfolder of its own. |
+| A run's last checkpoint at a stop went to its usual keepers, which may be given back with it. | It goes to the sweep, though a thousand of 9 MB then take two minutes. |
