@@ -28,6 +28,7 @@ Some things that the entries take for granted:
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
 - [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Why small runs had become slower](small-runs.md): a fault for each worker and page, a model with no seam, and a logarithm.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 
@@ -48,9 +49,12 @@ Some things that the entries take for granted:
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
 - [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
 - [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
+- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
+- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
+- [Shorter hops, three stalls, and the end of a run](stalls-and-the-end.md): small gains on the main job, the HyperX's memory, and one codegen unit against 16.
 - [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
@@ -60,7 +64,9 @@ Some things that the entries take for granted:
 - [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
 - [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
-- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, four loops for a ring, and why there are no vectors over NICs.
+- [A leaf and its NICs as a group](leaf-groups.md): frames that skip the calendar, lanes by vectors, four designs for them, and why a ring is still not five times as fast.
+- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, and four loops for a ring.
+- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
 - [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
 - [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
@@ -76,7 +82,7 @@ Some things that the entries take for granted:
 - [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
 - [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
-- [Three trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
+- [Trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
 - [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
@@ -98,6 +104,7 @@ Some things that the entries take for granted:
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
 - [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
 - [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
+- [An exchange in one round](listening.md): links listen for their reports, and a long window between hosts takes one round.
 - [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper checkpoints and loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back. The run's own etcd, which it kept, was [replaced](run-ids.md).
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
@@ -178,6 +185,7 @@ Some things that the entries take for granted:
 - [The model's version 32](version-32.md): the same for 0.2.3.
 - [The model's version 33](version-33.md): the same for 0.3.0.
 - [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
+- [Version 35](version-35.md): fewer timers for short messages.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.

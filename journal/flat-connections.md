@@ -82,7 +82,7 @@ We guessed 200 instructions each time, and were wrong for the same reason. A cal
 The kept one states the plain case a second time, in about 150 lines, for 5% over the first loop. The handler never takes it, so the reference checks it: 10,000 small random scenarios had the same totals
 and the same state in every LP at a random cut. No stretch begins that has time for fewer than three packets.
 
-**Vectors over NICs were not built.** The prototype that takes 9 ns a packet keeps a leaf and its 64 NICs in columns, and passes frames between them as rows. Here a NIC is an LP, whose frames come from the calendar and go back
+**Vectors over NICs were not built then.** [Groups](leaf-groups.md) have them now. The prototype that takes 9 ns a packet keeps a leaf and its 64 NICs in columns, and passes frames between them as rows. Here a NIC is an LP, whose frames come from the calendar and go back
 there one by one, and whose congestion control may be a user's. Lanes would have to gather and scatter all that they use. Even a NIC that cost nothing would leave 60% of the time, so five times needs the leaf and its NICs
 in one LP, with no calendar between them.
 
@@ -91,7 +91,7 @@ in one LP, with no calendar between them.
 `short` is flat now: 30% in the NIC, 20% in the engine and in prefetches, 11% in switches, and the rest in the host, the allocator, page faults and the one checkpoint. It is bound by memory, since all 255 connections of each NIC
 are open at once, 190 MB in all. Shrinking a connection from 576 bytes to 512, and spreading the prefetches out, gained nothing that could be told from noise. A prefetch waits for its page to be found.
 
-The next thing to try is a connection that is made only when its first packet leaves, in the slot that an answer has just freed. That would save two of three passes over cold memory, and half of the memory.
+The next thing to try is a connection that is made only when its first packet leaves, in the slot that an answer has just freed. That would save two of three passes over cold memory, and half of the memory. [It has since been built](short-messages.md), and memory was not the bound.
 
 ## Two results that are no mistake
 

@@ -17,7 +17,7 @@ use crate::{
 pub struct Context<'a, M: Model> {
     me: LpId,
     pub(crate) key: Key,
-    counters: &'a mut Counters,
+    pub(crate) counters: &'a mut Counters,
     pub(crate) model: &'a M,
     pub(crate) effects: &'a mut Effects<M>,
     output: &'a mut Output<M::Statistics>,
@@ -202,7 +202,7 @@ impl<M: Model> Context<'_, M> {
         self.effects.is_interrupted
     }
 
-    /// What a [hop](Model::hop) is given.
+    /// What a [hop](crate::FastPaths::hop) is given.
     #[inline(always)]
     pub fn wires(&mut self) -> Wires<'_, M> {
         crate::kernel::wires(self.key, self.effects)

@@ -5,12 +5,14 @@
 //! sends does not change the order of what another does.
 
 pub(crate) mod advance;
+pub(crate) mod group;
 pub(crate) mod lanes;
+pub(crate) mod outbox;
 pub(crate) mod outlet;
 pub(crate) mod packets;
 
 use crate::kernel::{Address, Arrival, Effects, Item, LazyKey, Narrow, Refund, SWITCHES, UNFILED, stage_of};
-use crate::{Credit, Envelope, Event, Key, Link, LpId, Model, Moment, Time};
+use crate::{Credit, Envelope, Event, FastPaths, Key, Link, LpId, Model, Moment, Time};
 
 /// All that a model knows of a packet, but for the port that it comes to. See [`Event::from_packet`].
 pub type Header = [u32; 8];
@@ -18,22 +20,27 @@ pub type Header = [u32; 8];
 /// [`Wires`] reach the ports below this number.
 pub const PORTS: u16 = 1 << Credit::PORT_BITS;
 
-/// The part of a [`Context`](crate::Context::wires) that a [hop](Model::hop) needs.
+/// The part of a [`Context`](crate::Context::wires) that a [hop](crate::FastPaths::hop) needs.
 pub struct Wires<'a, M: Model> {
     pub(crate) now: LazyKey<'a>,
     pub(crate) effects: &'a mut Effects<M>,
+    pub(crate) is_in_a_hurry: bool,
 }
 
 /// The wires of a hop at this key.
 #[inline(always)]
 pub fn wires<M: Model>(key: Key, effects: &mut Effects<M>) -> Wires<'_, M> {
-    Wires { now: LazyKey::of(key), effects }
+    Wires { now: LazyKey::of(key), effects, is_in_a_hurry: false }
 }
 
 /// The same for a packet that has this `base`.
 #[inline(always)]
-pub fn wires_of<'a, M: Model>(packet: &'a Arrival, base: Time, effects: &'a mut Effects<M>) -> Wires<'a, M> {
-    Wires { now: LazyKey::of_packet(packet, base), effects }
+pub fn wires_of<'a, M: Model>(
+    (packet, base): (&'a Arrival, Time),
+    effects: &'a mut Effects<M>,
+    is_in_a_hurry: bool,
+) -> Wires<'a, M> {
+    Wires { now: LazyKey::of_packet(packet, base), effects, is_in_a_hurry }
 }
 
 impl<M: Model> Wires<'_, M> {
@@ -58,7 +65,7 @@ impl<M: Model> Wires<'_, M> {
     /// A copy for a function that is out of line. The original can then stay in registers.
     #[inline(always)]
     pub fn reborrow(&mut self) -> Wires<'_, M> {
-        Wires { now: self.now, effects: self.effects }
+        Wires { now: self.now, effects: self.effects, is_in_a_hurry: false }
     }
 
     /// Has a packet come to a `port` of the LP that the link leads to. The port must be below [`PORTS`], and the delay
@@ -98,6 +105,13 @@ impl<M: Model> Wires<'_, M> {
         );
     }
 
+    /// For speed only: whether this is a [charted](Hops::each_charted) hop's first try, in which it should call nothing. If it
+    /// declines, it has another.
+    #[inline(always)]
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.is_in_a_hurry
+    }
+
     #[inline(always)]
     fn send<T>(&mut self, link: Link, delay: Time, item: impl FnOnce(Time) -> T, amend: impl FnOnce(&mut T))
     where
@@ -121,13 +135,13 @@ impl<M: Model> Wires<'_, M> {
     }
 }
 
-/// Some packets at switches, which an engine would like to have [hop](Model::hop).
+/// Some packets at switches, which an engine would like to have [hop](crate::FastPaths::hop).
 pub trait Hops<M: Model>: Sized {
     /// Offers each to `hop`, with its switch and its port. Where that returns false, the handler gets the packet.
     fn each(self, hop: impl Fn(&mut M::Lp, u16, &Header, &mut Wires<M>) -> bool);
 
     /// The same in two steps, which is quicker. `route` sees each packet some events early. It
-    /// [prefetches](crate::prefetch_one) the ports, in place of [`Model::anticipate`], and works out a number that `hop` is
+    /// [prefetches](crate::prefetch_one) the ports, in place of [`FastPaths::anticipate`](crate::FastPaths::anticipate), and works out a number that `hop` is
     /// then given. That number must not depend on anything that an event can change, and `route` must not panic.
     #[inline(always)]
     fn each_routed(
@@ -182,7 +196,7 @@ impl<M: Model> Hops<M> for Alone<'_, M> {
     }
 }
 
-/// Offers an event to the model's [hop](Model::hop) if it is a packet at a switch, and says whether that has taken it.
+/// Offers an event to the model's [hop](crate::FastPaths::hop) if it is a packet at a switch, and says whether that has taken it.
 #[inline(always)]
 pub fn try_hop<M: Model>(
     model: &M,
@@ -195,7 +209,7 @@ pub fn try_hop<M: Model>(
         && let Some(packet) = envelope.event.as_packet()
         && stage_of(model, envelope.to) == SWITCHES
     {
-        model.hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
+        model.fast_paths().hop(Alone(lp, packet, wires(envelope.key, effects), &mut has_hopped));
     }
     has_hopped
 }

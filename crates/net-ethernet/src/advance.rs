@@ -4,10 +4,11 @@
 //! events of its own. The device only says when it next has work, and is woken then unless something else comes first.
 //! The parallel engine does that for a whole quantum at once, and the handler for each instant.
 
-use warpsim_model::{Advance, Impossible, Packets, Time, ensure};
+use warpsim_model::{Advance, Group, Impossible, LpId, Packets, Time, ensure};
 use warpsim_net_design::Network;
 
 use crate::device::Device;
+use crate::leaf::Leaf;
 use crate::model::{Context, EthernetModel, Event};
 use crate::nic::counter::Summing;
 use crate::wake_up::wake_at;
@@ -52,9 +53,22 @@ impl Advance<EthernetModel> for Advancer<'_> {
     }
 
     #[inline(always)]
+    fn gather(
+        &mut self,
+        (lp, device): (LpId, &mut Device),
+        frames: &Packets,
+        (now, insists): (Time, bool),
+    ) -> Option<Box<dyn Group<EthernetModel>>> {
+        let Device::Switch(switch) = device else { return None };
+        let is_wanted =
+            insists || switch.patience().is_over(frames) && switch.is_worth_gathering(frames, self.network);
+        is_wanted.then(|| Leaf::gather((lp, switch), (now, insists), self.network))?
+    }
+
+    #[inline(always)]
     fn fetch_early<'e>(&self, device: &Device, frames: &Packets, events: impl Iterator<Item = &'e Event>) {
         match device {
-            Device::Switch(switch) => switch.fetch_early(frames),
+            Device::Switch(switch) => switch.fetch_early(frames, self.network),
             Device::Endpoint(endpoint) => {
                 endpoint.fetch_early(frames);
                 endpoint.fetch_early_for(events);

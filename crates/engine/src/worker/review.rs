@@ -35,12 +35,12 @@ impl<M: Model> Review<'_, M> {
         });
         control.balancer.postponed = planned.take_if(|_| is_in_window);
         // New cuts may shorten the lookahead, so no block may be left behind the horizon that the old one gave.
-        if let Some(planned) = planned
-            && self.has_room_for(&planned)
-            && self.settle(&planned)
-            && gvt >= self.round.control.plan.horizon
-        {
-            self.recut(planned)?;
+        if let Some(planned) = planned.filter(|planned| self.has_room_for(planned)) {
+            if self.settle(&planned) && gvt >= self.round.control.plan.horizon {
+                self.recut(planned)?;
+            } else if self.pool.links.is_empty() {
+                self.round.control.balancer.try_again(planned);
+            }
         }
         self.deal();
         Ok(())
@@ -55,7 +55,7 @@ impl<M: Model> Review<'_, M> {
                 .all(|task| tasks.get(task).block().bytes() as u64 <= memory.0 / 2)
     }
 
-    /// Stops the speculation of the blocks that a plan replaces, until the next review. Says whether none has any left.
+    /// Has the blocks that a plan replaces undo their speculation, and do none until the next review. Says whether none has any left.
     fn settle(&mut self, planned: &[Part]) -> bool {
         let Closing { control, tasks, .. } = &mut self.round;
         let mut is_settled = true;
@@ -113,6 +113,7 @@ impl<M: Model> Review<'_, M> {
             enter_home: &|_| {},
         };
         turn.read_mail(plan.mail_for(task, outputs))?;
+        turn.disband_groups();
         turn.drop_history();
         match std::mem::replace(tasks.get(task), Task::Vacant) {
             Task::Block(block) => Ok(block),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Sealed, Statistics};
+use crate::Portable;
 
 /// Each power of two is split into 2⁷ bins, so a bin's middle is within 0.4% of all its values.
 const PRECISION: u32 = 7;
@@ -13,8 +14,13 @@ fn shift_of(value: u64) -> u32 {
     (value | 1 << PRECISION).ilog2() - PRECISION
 }
 
+#[inline(always)]
+fn bin_of(value: u64) -> usize {
+    ((shift_of(value) as usize) << PRECISION) + (value >> shift_of(value)) as usize
+}
+
 /// The values of some quantity, such as a latency. Its total is their [`Histogram`].
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize, Portable)]
 pub struct Distribution(Histogram);
 
 impl Distribution {
@@ -22,6 +28,21 @@ impl Distribution {
     #[inline(always)]
     pub fn record(&mut self, value: u64) {
         self.0.record(value);
+    }
+
+    /// Counts some `values`, which is quicker.
+    #[inline(always)]
+    pub fn record_all(&mut self, values: &[u32]) {
+        let add = |(least, most, sum): (u32, u32, u64), &it: &u32| {
+            (least.min(it), most.max(it), sum + u64::from(it))
+        };
+        let ((least, most, sum), all) = (values.iter().fold((u32::MAX, 0, 0), add), &mut self.0);
+        if all.count == 0 || u64::from(least) < all.min || u64::from(most) > all.max {
+            return values.iter().for_each(|&value| all.record(value.into()));
+        }
+        let bins = &mut all.bins[..];
+        values.iter().for_each(|&value| bins[bin_of(value.into())] += 1);
+        (all.count, all.sum) = (all.count + values.len() as u64, all.sum + u128::from(sum));
     }
 
     /// Whether two values have the same bin.
@@ -53,7 +74,7 @@ impl Statistics for Distribution {
 }
 
 /// Counts values in logarithmic bins. The minimum, mean and maximum are exact.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Histogram {
     count: u64,
     sum: u128,
@@ -71,8 +92,7 @@ impl Histogram {
 
     #[inline(always)]
     fn record_alike(&mut self, [least, most]: [u64; 2], count: u64, sum: u128) {
-        let shift = shift_of(least);
-        let bin = ((shift as usize) << PRECISION) + (least >> shift) as usize;
+        let bin = bin_of(least);
         match self.bins.get_mut(bin) {
             Some(bin) if self.min <= least && most <= self.max => *bin += count,
             _ => self.record_extremes([least, most], count, bin),

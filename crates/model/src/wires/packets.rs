@@ -88,13 +88,15 @@ impl<'a> Packets<'a> {
         self.stubs = &mut std::mem::take(&mut self.stubs)[count..];
     }
 
-    /// Whether there is an `nth`, and it comes before the one at some `place` among `others` of the same call, if there is one.
+    /// Offers each to `take`, and keeps those that it does not, in their order.
     #[inline(always)]
-    pub fn precedes(&self, nth: usize, others: &Packets, place: usize) -> bool {
-        let with_turn = |stub: &Stub| stub.with_turn(self.arrivals, self.base);
-        self.stubs
-            .get(nth)
-            .is_some_and(|own| others.stubs.get(place).is_none_or(|other| with_turn(own) < with_turn(other)))
+    pub fn take_if(&mut self, mut take: impl FnMut(Packet<'a>) -> bool) {
+        let (stubs, mut left) = (std::mem::take(&mut self.stubs), 0);
+        for nth in 0..stubs.len() {
+            stubs[left] = stubs[nth];
+            left += usize::from(!take(packet_of(stubs[nth], self.arrivals, self.base)));
+        }
+        self.stubs = &mut stubs[..left];
     }
 
     /// Looks at them without taking any.

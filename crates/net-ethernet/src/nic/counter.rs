@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Context, Distribution, Time};
+use warpsim_model::{Context, Distribution, Portable, Time};
 use warpsim_net_design::Network;
 use warpsim_net_device::any_network::AnyNetwork;
 use warpsim_net_figures::observation::{Deliveries, Delivery, Observation};
@@ -34,7 +34,7 @@ impl Counter for OneByOne {
 }
 
 /// Adds up the packets of one [plain period](warpsim_net_design::recording::Recording::plain_period). It must be [flushed](Self::flush).
-#[derive(Default)]
+#[derive(Default, Portable)]
 pub struct Summing {
     period: Range<Time>,
     sent: u32,

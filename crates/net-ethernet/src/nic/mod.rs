@@ -29,6 +29,7 @@ mod held_telemetry;
 mod idle;
 mod incoming;
 mod intake;
+pub mod lanes;
 pub mod link_layer;
 mod lone;
 mod pacer;

@@ -65,6 +65,12 @@ impl SendQueue {
         self.recent.first == self.parts.oldest.span.first && self.recent.has_number(packet)
     }
 
+    /// All of its first part but the last packet.
+    #[inline(always)]
+    pub fn inner_of_oldest(&self) -> Span {
+        Span { packets: self.parts.oldest.span.packets - 1, ..self.parts.oldest.span }
+    }
+
     /// Returns the sequence numbers of the first part, and whether it has others. Only then is that one taken out.
     #[inline]
     pub fn pop(&mut self) -> (Range<u32>, bool) {

@@ -7,248 +7,269 @@
 //!
 //! A control packet that may have to wait or be dropped ends the stretch. It goes to the [output](super::output), like all after it.
 
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 
-use warpsim_model::{Header, Packets, Time};
+use warpsim_model::{Batch, Header, Time, Track};
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Limits;
-use warpsim_net_design::transit::UsualTransits;
+use warpsim_net_design::transit::{Transit, UsualTransits};
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
 use super::control::is_turn_of_data;
 use super::queues::{Queue, Totals};
 use crate::port::{Draw, Port};
+use crate::slices::foresight::Onward;
 
-/// What applies to an output.
+/// What applies to the outputs that have one kind of link, in one call.
+#[derive(Clone, Copy)]
 pub struct Terms<'a> {
-    pub class: u8,
     pub through: Time,
     pub limits: &'a Limits,
     pub usual: &'a UsualTransits,
+    /// That of a full packet, and the bytes of a packet's header.
+    pub full: Transit,
+    pub header: u32,
     pub network: &'a Network,
-    pub tally: Tally,
 }
 
-/// What is to be recorded after a stretch.
-pub struct Tally {
-    /// The last time of the interval of the time series in which the stretch begins.
-    pub interval: Time,
-    /// A queue of so many bytes is no record, either of its port or of that interval.
-    pub known: u32,
-    /// The most bytes above that which have waited, in that interval and in the next.
+/// Follows the length of one queue after another, where that matters.
+pub struct Gauge<'a> {
+    terms: Terms<'a>,
+    /// The last time of the interval of the time series in which the call begins.
+    interval: Time,
+    /// A queue of so many bytes is no record of that interval.
+    longest: u32,
+    /// The most bytes above that which have waited at any output, in that interval and in the next.
     pub peaks: [u32; 2],
+    /// How many packets it has marked since this was last taken.
     pub marked: u32,
-}
-
-/// Puts a frame on the link, given its header, whether it is to be marked, when it begins to leave, and how long it then takes
-/// to arrive.
-pub trait Send: FnMut(&Header, bool, Time, Time) {}
-
-impl<F: FnMut(&Header, bool, Time, Time)> Send for F {}
-
-struct Stretch<'a, 'p, S> {
-    port: &'a mut Port,
-    terms: &'a mut Terms<'p>,
-    data: &'a Packets<'p>,
-    control: &'a Packets<'p>,
-    send: S,
-    free_at: Time,
-    /// How many of the `data` have left, and how many are known to have come. How many of the `control` packets have left.
-    left: usize,
+    /// How many of the output's new packets are known to have come, and their bytes together with those that waited at the start.
     seen: usize,
-    booked: usize,
-    /// No data may begin to leave from this time on, until the next control packet or the stretch's end is seen to.
-    limit: Time,
-    /// The bytes that have been seen to come and have not left; and those of all that has not left, if all of the `data` are full.
-    waiting: u32,
-    at_most: u32,
-    /// While no more than this waits, it need not be known how much does.
-    quiet: u32,
-    /// Whether data has waited during all of the port's run of control packets.
-    is_counting: bool,
+    come: u32,
 }
 
-/// Why a packet has not left.
-#[derive(PartialEq)]
-enum Stop {
-    Through,
-    NotCalm,
+/// An output's link, for one stretch.
+pub struct Link<'a> {
+    pub port: &'a mut Port,
+    pub batch: Batch<'a>,
+    pub onward: Onward<'a>,
 }
 
-/// Takes an output's `data` and `control` packets, and sends what begins to leave. It leaves those from the first that is not calm on.
-#[inline(never)]
-pub fn run<'p>(
-    (port, queue, totals): (&mut Port, &mut Queue, &mut Totals),
-    [data, control]: &mut [Packets<'p>; 2],
-    terms: &mut Terms<'p>,
-    send: impl Send,
-) -> bool {
-    let at_most = port.waiting + data.len() as u32 * terms.usual.full.bytes;
-    let (free_at, waiting, quiet) =
-        (port.free_at, port.waiting, terms.limits.marking.least().min(terms.tally.known));
-    let (left, seen, booked, limit, is_counting) = (0, 0, 0, Time::ZERO, waiting > 0);
-    let mut it = Stretch {
-        port,
-        terms,
-        data,
-        control,
-        send,
-        free_at,
-        left,
-        seen,
-        booked,
-        limit,
-        waiting,
-        at_most,
-        quiet,
-        is_counting,
-    };
-    it.look_at_control();
-    let stop = it.send_all(queue, totals).err();
-    let is_calm = stop != Some(Stop::NotCalm);
-    let taken = if is_calm {
-        data.len()
-    } else {
-        (it.left..data.len()).find(|&nth| control.precedes(it.booked, data, nth)).unwrap_or(data.len())
-    };
-    if it.left < taken {
-        it.keep(taken, queue, totals);
-    }
-    let Stretch { port, terms, free_at, booked, at_most: rest, .. } = it;
-    (port.free_at, port.waiting, port.backlogged) =
-        (free_at, queue.bytes(), u8::from(queue.bytes() > 0) << terms.class);
-    port.bytes_sent += u64::from(at_most - rest) + booked as u64 * u64::from(terms.usual.ack.bytes);
-    data.skip_first(taken);
-    control.skip_first(booked);
-    is_calm
+/// How far the data has got.
+struct Progress<'a> {
+    data: Track<'a>,
+    /// How many of the new packets have left, and the bytes of all data that has.
+    left: usize,
+    gone: u32,
+    /// While no more than so many of the new packets have come, the queue is too short for a record or a mark.
+    quiet: isize,
 }
 
-impl<S: Send> Stretch<'_, '_, S> {
+impl Link<'_> {
+    /// Takes the `control` packets of an output that has no data, as far as it is calm, and says how many that is.
     #[inline(always)]
-    fn send_all(&mut self, queue: &mut Queue, totals: &mut Totals) -> Result<(), Stop> {
-        while queue.bytes() > 0 {
-            let bytes = self.depart(queue.first().header_bytes(), None)?;
-            queue.pop(bytes, totals);
-            self.waiting = self.waiting.wrapping_sub(bytes);
+    pub fn pass_control(&mut self, control: Track, terms: &Terms) -> usize {
+        let mut booked = 0;
+        while let Some((time, _, header)) = control.get(booked)
+            && self.book(header, time, false, terms)
+        {
+            booked += 1;
         }
-        while let Some((time, _, header)) = self.data.get(self.left) {
-            let bytes = self.depart(header, Some(time))?;
-            self.left += 1;
-            // One that has not been seen has found the link free, or else nothing more need be seen.
-            self.waiting = self.waiting.saturating_sub(bytes);
-            self.seen = self.seen.max(self.left);
-        }
-        while self.booked < self.control.len() {
-            self.book(false)?;
-        }
-        Ok(())
+        booked
     }
 
-    /// Sends the first data packet, which comes at this `time` unless it is in the queue, and returns its size.
+    /// Takes an output's `data` of this `class` and its `control` packets, and sends what begins to leave. It stops at the first that is
+    /// not calm, and says how many of each it has taken.
     #[inline(always)]
-    fn depart(&mut self, header: &Header, time: Option<Time>) -> Result<u32, Stop> {
-        let start = loop {
-            let start = time.map_or(self.free_at, |time| self.free_at.max(time));
-            if start < self.limit {
-                break start;
-            } else if self.booked == self.control.len() {
-                return Err(Stop::Through);
+    pub fn run(
+        &mut self,
+        (queue, totals, class): (&mut Queue, &mut Totals, u8),
+        [data, control]: [Track; 2],
+        terms: &Terms,
+        gauge: &mut Gauge,
+    ) -> [usize; 2] {
+        let it = &mut Progress { data, left: 0, gone: 0, quiet: gauge.begin(self.port, data.len(), terms) };
+        // Whether data has waited during all of the port's run of control packets.
+        let (mut booked, mut taken, mut is_counting) = (0, data.len(), self.port.waiting > 0);
+        loop {
+            let (limit, rank) = (control.time_of(booked).unwrap_or(terms.through), control.rank_of(booked));
+            if self.port.free_at <= limit {
+                self.send_data(
+                    it,
+                    (queue, totals, class),
+                    (limit, |nth| data.rank_of(nth) < rank),
+                    terms,
+                    gauge,
+                );
             }
-            let next = self.limit;
-            let has_come = time.is_none_or(|time| {
-                time < next || time == next && !self.control.precedes(self.booked, self.data, self.left)
-            });
-            if has_come && start == next {
-                break start;
+            let Some((time, _, header)) = control.get(booked) else { break };
+            let data_waits = (queue.bytes() > 0) | (data.rank_of(it.left) < rank);
+            self.port.control_run = select_unpredictable(data_waits & !is_counting, 0, self.port.control_run);
+            is_counting = data_waits;
+            if !self.book(header, time, data_waits, terms) {
+                taken = (it.left..data.len()).find(|&nth| rank < data.rank_of(nth)).unwrap_or(data.len());
+                break;
             }
-            self.book(has_come)?;
-        };
-        let Terms { usual, network, limits, .. } = *self.terms;
-        let mut is_marked = false;
-        if self.at_most > self.quiet {
-            self.see_before(start);
-            is_marked = limits.marking.marks(self.waiting, || self.port.random(Draw::Mark, start.0, network));
-            if is_marked {
-                self.terms.tally.marked += 1;
-            }
+            booked += 1;
         }
-        let bytes = Frame::read(0, header).payload() + network.transport.header;
-        let transit = self.port.transit(bytes, &usual.full, network);
-        (self.send)(header, is_marked, start, transit.flight);
-        (self.free_at, self.at_most) = (Time(start.0 + transit.length.0), self.at_most - bytes);
-        self.port.note_data(bytes, self.terms.class);
-        (self.port.data_gone_at, self.port.control_run) = (self.free_at, 0);
-        Ok(bytes)
+        let port = &mut *self.port;
+        if it.left < taken {
+            port.control_run = select_unpredictable(!is_counting & (queue.bytes() == 0), 0, port.control_run);
+            if it.quiet < taken as isize {
+                cold_path();
+                gauge.follow(port, (data.among(0..taken), it.left), Time::MAX, it.gone);
+            }
+            queue.extend(data.among(it.left..taken), totals, terms.header);
+        }
+        (port.waiting, port.backlogged) = (queue.bytes(), u8::from(queue.bytes() > 0) << class);
+        port.bytes_sent += u64::from(it.gone);
+        [taken, booked]
     }
 
-    /// Counts the data that comes before some time, and finds the link busy.
+    /// Sends the data that begins to leave by the time `limit`, at which the link is free. Of the new packets it sends only
+    /// those that `have_come` by then.
     #[inline(always)]
-    fn see_before(&mut self, end: Time) {
-        while self.data.time_of(self.seen).is_some_and(|time| time < end) {
-            self.see_next();
+    fn send_data(
+        &mut self,
+        it: &mut Progress,
+        (queue, totals, class): (&mut Queue, &mut Totals, u8),
+        (limit, have_come): (Time, impl Fn(usize) -> bool),
+        terms: &Terms,
+        gauge: &mut Gauge,
+    ) {
+        let (mut free_at, mut last_bytes) = (self.port.free_at, 0);
+        if queue.bytes() > 0 {
+            let (mut count, before) = (0, it.gone);
+            for frame in queue.iter() {
+                (free_at, last_bytes) = self.depart(it, frame.header_bytes(), free_at, terms, gauge);
+                count += 1;
+                if free_at > limit {
+                    break;
+                }
+            }
+            queue.pop_some(count, it.gone - before, totals);
+        }
+        while free_at <= limit
+            && let Some((time, _, header)) = it.data.get(it.left)
+            && have_come(it.left)
+        {
+            (free_at, last_bytes) = self.depart(it, header, free_at.max(time), terms, gauge);
+            it.left += 1;
+        }
+        if last_bytes > 0 {
+            self.port.note_data(last_bytes, class);
+            (self.port.free_at, self.port.data_gone_at, self.port.control_run) = (free_at, free_at, 0);
         }
     }
 
+    /// Sends a data packet from `start` on, and returns when it will have left, and its size.
     #[inline(always)]
-    fn see_next(&mut self) {
-        let Some((time, _, header)) = self.data.get(self.seen) else { return };
-        (self.seen, self.waiting) = (
-            self.seen + 1,
-            self.waiting + Frame::read(0, header).payload() + self.terms.network.transport.header,
-        );
-        if self.waiting > self.terms.tally.known {
+    fn depart(
+        &mut self,
+        it: &mut Progress,
+        header: &Header,
+        start: Time,
+        terms: &Terms,
+        gauge: &mut Gauge,
+    ) -> (Time, u32) {
+        let may_be_long = it.quiet < it.data.len() as isize
+            && it.data.time_of(it.quiet as usize).is_none_or(|time| time < start);
+        let is_marked = may_be_long && {
             cold_path();
-            let Terms { tally, through, .. } = self.terms;
-            let peak = &mut tally.peaks[usize::from(time > tally.interval)];
-            *peak = self.waiting.max(*peak);
-            tally.known = if *through <= tally.interval { self.waiting } else { 0 };
+            gauge.marks(self.port, (it.data, it.left), start, it.gone)
+        };
+        let (bytes, mut transit) = (Frame::read(0, header).payload() + terms.header, terms.full);
+        if bytes != transit.bytes {
+            cold_path();
+            (transit, it.quiet) = (self.port.transit(bytes, &terms.usual.full, terms.network), it.quiet - 1);
         }
+        self.send(header, is_marked, Time(start.0 + transit.flight.0), terms);
+        (it.gone, it.quiet) = (it.gone + bytes, it.quiet + 1);
+        (Time(start.0 + transit.length.0), bytes)
     }
 
-    /// Sends the next control packet, at a time when data waits or does not.
+    /// Sends a control packet that comes at a `time` when data waits or does not, unless it ends the stretch.
     #[inline(always)]
-    fn book(&mut self, data_waits: bool) -> Result<(), Stop> {
-        let (time, _, header) = self.control.get(self.booked).ok_or(Stop::Through)?;
-        let (Terms { usual, network, limits, .. }, port) = (&*self.terms, &mut *self.port);
-        if data_waits && !self.is_counting {
-            port.control_run = 0;
-        }
-        self.is_counting = data_waits;
-        let weight = network.ethernet().switch.control_weight;
-        if data_waits
-            && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, network.transport.header)
-            || self.free_at.saturating_sub(port.data_gone_at.max(time)) >= limits.control_backlog
+    fn book(&mut self, header: &Header, time: Time, data_waits: bool, terms: &Terms) -> bool {
+        let (Terms { usual, network, limits, .. }, port) = (*terms, &mut *self.port);
+        let weight = || network.ethernet().switch.control_weight;
+        if data_waits && is_turn_of_data(port.control_run, port.data_bytes.into(), weight(), terms.header)
+            || port.control_backlog(time) >= limits.control_backlog
             || Frame::read(0, header).kind() == Kind::Trimmed
         {
             cold_path();
-            return Err(Stop::NotCalm);
+            return false;
         }
-        let start = self.free_at.max(time);
-        (self.send)(header, false, start, usual.ack.flight);
-        (self.free_at, port.control_run) =
+        let start = port.free_at.max(time);
+        (port.free_at, port.control_run) =
             (Time(start.0 + usual.ack.length.0), port.control_run.saturating_add(1));
-        self.booked += 1;
-        self.look_at_control();
-        Ok(())
+        port.bytes_sent += u64::from(usual.ack.bytes);
+        self.send(header, false, Time(start.0 + usual.ack.flight.0), terms);
+        true
     }
 
+    /// Has a frame come to the far end at this `time`.
     #[inline(always)]
-    fn look_at_control(&mut self) {
-        self.limit = self.control.time_of(self.booked).unwrap_or(Time(self.terms.through.0 + 1));
+    fn send(&mut self, header: &Header, is_marked: bool, time: Time, terms: &Terms) {
+        let (through_switch, onward) = (Frame::through_switch(header, is_marked), self.onward);
+        self.batch.send(
+            time,
+            header,
+            #[inline(always)]
+            |copy| {
+                through_switch(copy);
+                onward.slice_for(header, copy, time, terms.network)
+            },
+        );
+    }
+}
+
+impl<'a> Gauge<'a> {
+    /// For a call that begins in the interval that ends at this time, and whose `longest` queue so far has so many bytes.
+    #[inline(always)]
+    pub fn new(terms: Terms<'a>, interval: Time, longest: u32) -> Self {
+        let longest = if terms.through <= interval { longest } else { 0 };
+        Self { terms, interval, longest, peaks: [0; 2], marked: 0, seen: 0, come: 0 }
     }
 
-    /// Puts the data that has not left, up to the `end`, in the queue.
+    /// Turns to an output that gets so many `new` packets, and says how many of those can come while it is [quiet](Progress::quiet).
     #[inline(always)]
-    fn keep(&mut self, end: usize, queue: &mut Queue, totals: &mut Totals) {
-        if !self.is_counting && queue.bytes() == 0 {
-            self.port.control_run = 0;
+    fn begin(&mut self, port: &Port, new: usize, terms: &Terms) -> isize {
+        (self.seen, self.come) = (0, port.waiting);
+        let (full, least) =
+            (terms.full.bytes, terms.limits.marking.least().min(self.longest).min(port.peak_queue));
+        if port.waiting + new as u32 * full <= least {
+            return new as isize;
         }
-        while self.at_most > self.quiet && self.seen < end {
-            self.see_next();
+        let quotient = (port.waiting.abs_diff(least) / full) as isize;
+        select_unpredictable(port.waiting <= least, quotient, -quotient - 1)
+    }
+
+    /// Whether to mark the packet that begins to leave at `start`, after so many of the new `data` have left and so many bytes are `gone`.
+    #[inline(never)]
+    fn marks(&mut self, port: &mut Port, data: (Track, usize), start: Time, gone: u32) -> bool {
+        self.follow(port, data, start, gone);
+        let Terms { limits, network, .. } = self.terms;
+        let is_marked = limits.marking.marks(self.come - gone, || port.random(Draw::Mark, start.0, network));
+        self.marked += u32::from(is_marked);
+        is_marked
+    }
+
+    /// Counts those of the new `data` that come `before` some time, and find the link busy.
+    #[inline]
+    fn follow(&mut self, port: &mut Port, (data, left): (Track, usize), before: Time, gone: u32) {
+        // Once a new packet has left, all that came before it have gone too.
+        let (mut seen, mut come) = if self.seen < left { (left, gone) } else { (self.seen, self.come) };
+        while let Some((time, _, header)) = data.get(seen).filter(|&(time, ..)| time < before) {
+            (seen, come) = (seen + 1, come + Frame::read(0, header).payload() + self.terms.header);
+            port.peak_queue = port.peak_queue.max(come - gone);
+            if come - gone > self.longest {
+                cold_path();
+                let peak = &mut self.peaks[usize::from(time > self.interval)];
+                *peak = (come - gone).max(*peak);
+                self.longest = if self.terms.through <= self.interval { come - gone } else { 0 };
+            }
         }
-        for (_, input, header) in (self.left..end).filter_map(|nth| self.data.get(nth)) {
-            let frame = Frame::read(input, header);
-            queue.push(&frame, frame.payload() + self.terms.network.transport.header, totals);
-        }
+        (self.seen, self.come) = (seen, come);
     }
 }

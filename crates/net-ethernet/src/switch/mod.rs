@@ -15,8 +15,10 @@
 mod agenda;
 mod by_output;
 mod calm;
+mod calm_outputs;
 mod control;
 mod derived;
+pub mod downlinks;
 mod in_order;
 mod lag;
 mod output;

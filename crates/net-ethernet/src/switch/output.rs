@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use warpsim_model::{Packet, Packets, Random, Time};
+use warpsim_model::{Packet, Random, Time, Track};
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
 use warpsim_net_design::switch::Limits;
@@ -56,11 +56,17 @@ impl Switch {
 impl Output<'_> {
     /// Takes some data and control packets, each in order, and sends what begins to leave up to the time `through`.
     #[inline(never)]
-    pub fn advance(mut self, frames: &mut [Packets; 2], through: Time, cx: &mut Context) {
+    pub fn advance(mut self, mut frames: [Track; 2], through: Time, cx: &mut Context) {
         let frame = &mut Frame::new_zeroed();
-        while let Some((time, port, header)) = take_first(frames) {
+        while let Some((time, port, header)) = take_first(&mut frames) {
             self.take(frame.refill((port, header)), time, cx);
         }
+        self.advance_to(through, cx);
+    }
+
+    /// The same with no packets.
+    #[inline(always)]
+    pub fn advance_to(mut self, through: Time, cx: &mut Context) {
         self.depart_through(through, cx);
         self.queues.iter_mut().for_each(Queue::release_spare);
     }
@@ -245,13 +251,8 @@ impl Output<'_> {
     }
 }
 
-/// The earlier of the first of each.
+/// The earlier of the first of each of a lane's tracks.
 #[inline(always)]
-pub fn take_first<'a>([one, other]: &mut [Packets<'a>; 2]) -> Option<Packet<'a>> {
-    let times = [&*one, &*other].map(|packets| packets.peek_time().unwrap_or(Time::MAX));
-    if times[0] < times[1] || times[0] == times[1] && one.precedes(0, other, 0) {
-        one.next()
-    } else {
-        other.next()
-    }
+pub fn take_first<'a>([one, other]: &mut [Track<'a>; 2]) -> Option<Packet<'a>> {
+    if one.rank_of(0) < other.rank_of(0) { one.next() } else { other.next() }
 }

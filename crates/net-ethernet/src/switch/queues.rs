@@ -3,13 +3,14 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time, prefetch_at};
+use warpsim_model::{Portable, Time, Track, prefetch_at};
 use warpsim_net_base::ids::PortId;
 use warpsim_net_base::state::AnyState;
 use warpsim_net_design::scheduling::{AnyScheduler, Backlog, Waiting};
 use warpsim_net_design::wire::frame::{Flag, Frame};
 
 use super::ring::Ring;
+use crate::port::Port;
 
 /// All of a switch's queues.
 #[derive(Serialize, Deserialize, Portable)]
@@ -70,10 +71,12 @@ impl Queues {
         (&mut self.queues[first..first + classes], &mut self.totals)
     }
 
-    /// Frees the memory of an output at which nothing waits.
-    #[inline(never)]
-    pub fn release(&mut self, output: PortId) {
-        self.of_output(output).0.iter_mut().for_each(|queue| queue.frames = Ring::default());
+    /// Prefetches the queue that an output sends from next, if any.
+    #[inline(always)]
+    pub fn prefetch_next(&self, output: PortId, ports: &[Port]) {
+        if let Some(class) = ports[output.index()].next_class() {
+            self.get(output, class).prefetch();
+        }
     }
 
     /// Brings all but the packets into the cache.
@@ -81,10 +84,11 @@ impl Queues {
         warpsim_model::touch(&self.queues);
     }
 
-    /// The same, without waiting for them.
+    /// The same for the first so many `outputs`, without waiting for them.
     #[inline(always)]
-    pub fn prefetch(&self) {
-        self.queues.iter().step_by(64 / size_of::<Queue>()).for_each(|queue| prefetch_at(queue));
+    pub fn prefetch(&self, outputs: usize) {
+        let (start, bytes) = (self.queues.as_ptr(), outputs * self.classes as usize * size_of::<Queue>());
+        (0..bytes + 63).step_by(64).for_each(|offset| prefetch_at(start.wrapping_byte_add(offset)));
     }
 
     /// Each packet, with the output that it waits for.
@@ -109,6 +113,38 @@ impl Queue {
         self.frames.push(frame);
     }
 
+    /// Adds some packets, each of which has a `header` of so many bytes.
+    #[inline(always)]
+    pub fn extend(&mut self, frames: Track, totals: &mut Totals, header: u32) {
+        let bytes = header * frames.len() as u32 + self.frames.extend(frames);
+        self.bytes += bytes;
+        totals.bytes += u64::from(bytes);
+    }
+
+    /// How many packets it has.
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.frames.len() as usize
+    }
+
+    /// Frees the memory of one that is empty.
+    pub fn release(&mut self) {
+        self.frames = Ring::default();
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Frame> {
+        self.frames.iter()
+    }
+
+    /// Removes the first so many packets, which have so many `bytes` together.
+    #[inline(always)]
+    pub fn pop_some(&mut self, count: u32, bytes: u32, totals: &mut Totals) {
+        self.frames.remove_some(count);
+        self.bytes -= bytes;
+        totals.bytes -= u64::from(bytes);
+    }
+
     /// Of a queue that has a packet.
     #[inline(always)]
     pub fn first(&self) -> &Frame {
@@ -126,6 +162,11 @@ impl Queue {
         self.frames.remove_first();
         self.bytes -= bytes;
         totals.bytes -= u64::from(bytes);
+    }
+
+    /// How many packets it has.
+    pub fn packets(&self) -> usize {
+        self.frames.len() as usize
     }
 
     pub fn last(&self) -> Option<&Frame> {

@@ -1,6 +1,7 @@
 //! A connection at its sender, from when it is given a message until all that it has is acknowledged or given up.
 
 mod answers;
+mod lane;
 mod opening;
 mod path;
 mod planes;

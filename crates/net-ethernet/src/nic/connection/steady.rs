@@ -80,11 +80,10 @@ impl Connection {
     /// Takes a [plain](Frame::is_plain_ack_for) acknowledgement if that is news, and of a packet that was sent once on its present path.
     /// Says whether it has.
     #[inline(always)]
-    pub fn take_plain_ack(&mut self, ack: &Frame, nic: NicContext) -> bool {
+    pub fn take_plain_ack(&mut self, (ack, packet): (&Frame, u32), nic: NicContext) -> bool {
         let (Recovery::Selective(board), progress) = (&mut self.recovery, &mut self.progress) else {
             return false;
         };
-        let packet = self.queue.likely_number_of(ack.sequence);
         let bytes = u64::from(ack.running_total().wrapping_sub(progress.arrived_bytes as u32));
         if !(progress.unacknowledged..progress.unsent).contains(&packet) || bytes > progress.in_flight() {
             return false;
