@@ -55,6 +55,18 @@ All of it, with [the balancer's changes](step-blocks.md), on a quiet 32-core mac
 
 The older build's later runs lost more time to other VMs. By the best runs the ratios are 1.14, 1.25, 1.08, 1.21 and 1.15. **So a burst's packet is not 1.3 times as fast, and is far from the bare program.**
 
+## Calls with few packets
+
+A shift among 512 NICs, on links of 100 and 200 ns, in processor seconds of one worker. The three shared one core, once. The last column is the small program, which has another allocator, so **the product itself is yet to be timed here.**
+
+| Gbit/s | 763513f2 | before | after |
+| --- | --- | --- | --- |
+| 25 | 3.80 | 6.03 | 4.00 |
+| 100 | 2.91 | 3.46 | 2.97 |
+| 400 | 2.49 | 2.65 | 2.42 |
+
+With an earlier state of these changes, the product's slice of rings took 1.67 s against 1.54, once. A leaf's packets for its NICs are copied once more, from the outbox.
+
 ## What failed, and wrong guesses
 
 - **Wrong guess: that fewer instructions would be quicker in proportion.** Taking 6% of them away took 2% off the time. The profile is now flat: outputs have a quarter, NICs a sixth, dealing and sorting a tenth, and mail and the calendar a sixth.
