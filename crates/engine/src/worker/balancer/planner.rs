@@ -185,7 +185,9 @@ impl Planner {
             for part in self.merge(parts, if keeps_cold { 0.0 } else { grain }, self.heaviest, lookahead) {
                 let for_cache = self.size(&part).min(part.cost / least);
                 let crowding = (self.weight_of_events(part.cost) / self.block_weight).min(for_cache);
-                let count = for_cache.max(part.cost / grain).min(MOST_PARTS.max(crowding)).round() as u64;
+                // A cost that was scaled up from rounds of no length can be vast.
+                let most = MOST_PARTS.max(crowding.min((part.ends[1] - part.ends[0]) as f64));
+                let count = for_cache.max(part.cost / grain).min(most).round() as u64;
                 let count = if rounds.are_even && part.task.is_some() && crowding <= 1.0 { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
