@@ -41,3 +41,8 @@ other program disturbed, all workers finished within 0.28 ms of 1.93.
 - **Blocks smaller than a leaf, and slices for switches of over 128 ports.** Both change digests.
 - **Cutting between hosts by rails.**
 - Between bursts, a speculative event takes 5 µs, since its endpoint's state is saved. With `--optimism none` that run took 15.0, 15.9 and 16.5 s, against 16.5, 15.3 and 15.6, so speculation neither pays nor costs there.
+
+## A bug that the seeded simulation found
+
+A crowded block was split into as many parts as its events would fill, with no bound. A cost that is scaled up from rounds of no length can be vast, and the list of cuts then took all of a machine's 128 GB.
+About one in a thousand of the simulation's models that are advanced met that. The count is now at most the block's segments.

@@ -17,10 +17,7 @@ use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::bar_terminal::BarTerminal;
-use crate::console::HAS_JSON_LINES;
-pub use crate::console::{
-    await_room, check_output, note_written, print, report, report_past_handler, warn, warn_if_disk_is_slow,
-};
+use crate::console::{HAS_JSON_LINES, print, warn};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::outcome::Assessment;

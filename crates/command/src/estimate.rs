@@ -11,8 +11,8 @@ use warpsim_runtime::Job;
 
 use crate::arguments::Run;
 use crate::claim::{self, Claim};
+use crate::console;
 use crate::directory::{self, ESTIMATE, HOSTS, LAUNCHER, PARTIAL, VERDICT};
-use crate::display;
 use crate::failure::{Failure, While};
 use crate::outcome::{Assessment, add_warnings};
 use crate::publish::MODEL_VERSION;
@@ -52,11 +52,11 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
             "unmet": Vec::from_iter(assessment.unmet().map(|unmet| &unmet.figure)),
             "estimate": file.to_string_lossy(),
         });
-        display::print(&line.to_string());
+        console::print(&line.to_string());
     } else {
-        summary.text.lines().for_each(display::print);
-        assessment.lines().iter().for_each(|line| display::print(line));
-        display::print(&format!(
+        summary.text.lines().for_each(console::print);
+        assessment.lines().iter().for_each(|line| console::print(line));
+        console::print(&format!(
             "This is an estimate, and not a result. It took {wall:.2} s, and is in {}",
             file.display()
         ));

@@ -20,7 +20,8 @@ use warpsim_store::{Store, own};
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
-use crate::display::{Display, warn_if_disk_is_slow};
+use crate::console::warn_if_disk_is_slow;
+use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::overwrite::Successor;
 use crate::partial::{self, Parts};
@@ -43,7 +44,7 @@ pub fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), 
     let signals = StopSignals::catch_request_to_leave()?;
     let start = signals.leave_if_start_hangs();
     let what = format!("{} and {} to be read", common.source.scenario.display(), common.out().display());
-    let loading = warpsim_cluster::say_if_slow(what, |text| crate::display::warn(&text));
+    let loading = warpsim_cluster::say_if_slow(what, |text| crate::console::warn(&text));
     let listed = || read_hosts(arguments.hosts.as_ref()?, &common.out()).ok();
     let elsewhere = || show_stored_completion(common, models, arguments.index.map(HostId), listed);
     if let Some(verdict) = show_stored_verdict(common, models).or_else(elsewhere) {
@@ -155,7 +156,7 @@ pub fn parse_hosts(file: &Path, may_have_aliases: bool) -> Result<Hosts, Failure
 
 pub fn say_if_lookups_are_slow() -> mpsc::Sender<()> {
     warpsim_cluster::say_if_slow("the names of the hosts to be looked up".into(), |text| {
-        crate::display::warn(&text)
+        crate::console::warn(&text)
     })
 }
 
@@ -339,7 +340,7 @@ pub fn serve(
             let (event, deadline) = heard.ok().unzip();
             let status = event.as_ref().map(|event| &event.status);
             let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
-            let deadline = deadline.flatten().inspect(|_| crate::display::await_room());
+            let deadline = deadline.flatten().inspect(|_| crate::console::await_room());
             // Nothing slow may come between this check and the line.
             let is_in_time = deadline.map(|deadline| Instant::now() < deadline);
             if is_in_time != Some(false) {

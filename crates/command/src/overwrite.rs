@@ -18,8 +18,8 @@ use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, is_absent};
 
 use crate::claim::{Claim, another_run_in, has_job, require_claimable, users_folder};
+use crate::console;
 use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
-use crate::display;
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::overwrite_order::Overwrite;
@@ -55,7 +55,7 @@ impl Successor {
             match &outcome {
                 // The usual way to stop hosts would have them commit.
                 Err(Failure::BadInput(why)) => return Err(Failure::BadInput(miette!(help = help, "{why}"))),
-                _ => display::warn(&help),
+                _ => console::warn(&help),
             }
         }
         outcome?;
@@ -102,7 +102,7 @@ impl Successor {
             && self.has_begun()
             && let Err(failure) = self.remove_predecessors()
         {
-            display::warn(&failure.to_string());
+            console::warn(&failure.to_string());
         }
     }
 
@@ -170,7 +170,7 @@ fn put_back(out: &Path, may_go: impl Fn(&Path) -> bool) -> Result<(), Failure> {
             remove_files_of_run(out).while_(format_args!("removing the run in {}", out.display()))?;
         }
         set_aside::move_back(out, &run).while_(&doing)?;
-        display::warn(&format!(
+        console::warn(&format!(
             "{} has its former run again, since the one to replace it never began.",
             out.display()
         ));

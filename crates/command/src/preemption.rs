@@ -14,7 +14,8 @@ use warpsim_cluster::Status;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, timeouts};
 
-use crate::display::{self, Display};
+use crate::console;
+use crate::display::Display;
 use crate::failure::{Failure, While, stopped_by_signal};
 use crate::slurm;
 
@@ -76,7 +77,7 @@ impl StopSignals {
             let lasts = |wait| dropped.recv_timeout(wait) == Err(mpsc::RecvTimeoutError::Timeout);
             while lasts(timeouts::WAIT_NOTICE / 10) {
                 if is_to_leave.load(Relaxed) && lasts(timeouts::HAND_OVER) {
-                    display::warn("This host leaves without handing over, since it has yet to start.");
+                    console::warn("This host leaves without handing over, since it has yet to start.");
                     std::process::exit(1);
                 }
             }
@@ -145,7 +146,7 @@ impl StopSignals {
 /// For a process that can't take a checkpoint: Ctrl-C prints `explanation`, and ends it as usual.
 pub fn explain_interrupt(explanation: &'static str) -> Result<(), Failure> {
     on_interrupt(move || {
-        display::warn(&format!("\n{explanation}"));
+        console::warn(&format!("\n{explanation}"));
         _ = emulate_default_handler(SIGINT);
     })
 }

@@ -9,7 +9,7 @@ use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
 use warpsim_transport::host_ranges::{self, MOST_HOSTS};
 
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 
 const NODE_LIST: &str = "SLURM_JOB_NODELIST";
@@ -202,9 +202,9 @@ pub(crate) fn requeue() {
     {
         job = format!("{job}_{task}");
     }
-    display::warn(&format!("requeueing job {job}"));
+    console::warn(&format!("requeueing job {job}"));
     if let Err(why) = scontrol(&["requeue", &job]) {
-        display::warn(&why);
+        console::warn(&why);
     }
 }
 
@@ -258,12 +258,12 @@ fn ask_controller(arguments: &[&str], consequence: &str) -> Result<String, Strin
     loop {
         match scontrol(arguments) {
             Err(why) if !OUTAGES.iter().any(|words| why.contains(words)) => {
-                display::warn(&format!("{why}; {consequence}"));
+                console::warn(&format!("{why}; {consequence}"));
                 return Ok(String::new());
             }
             Err(why) if began.elapsed() < warpsim_recovery::timeouts::GIVE_UP => {
                 if !std::mem::replace(&mut has_warned, true) {
-                    display::warn(&format!("waiting for Slurm's controller: {why}"));
+                    console::warn(&format!("waiting for Slurm's controller: {why}"));
                 }
                 std::thread::sleep(OUTAGE_PAUSE);
             }

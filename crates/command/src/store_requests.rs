@@ -8,7 +8,7 @@ use tokio::runtime::Runtime;
 use warpsim_recovery::timeouts;
 use warpsim_store::Error;
 
-use crate::display;
+use crate::console;
 
 pub(crate) struct Requests {
     pub runtime: Runtime,
@@ -38,7 +38,7 @@ impl Requests {
                 answer => return answer,
             };
             if pause == least {
-                display::warn(&format!("waiting for the shared store: {error}"));
+                console::warn(&format!("waiting for the shared store: {error}"));
             }
             thread::sleep(pause);
             pause = most.min(pause * 2);

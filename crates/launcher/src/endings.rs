@@ -14,7 +14,7 @@ use super::process::ProcessEvent;
 use super::protocol::HostMessage;
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 use crate::partial::Parts;
 
@@ -27,7 +27,7 @@ impl Launcher<'_> {
         let (mut parts, mut deadline) =
             (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
         let _notice =
-            say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
+            say_if_slow("the hosts' parts of the partial result".into(), |text| console::warn(&text));
         // Local hosts' files are read from their folders.
         while !self.fleet.is_local()
             && (!parts.has_all(checkpoint) || parts.pieces(checkpoint).is_none())

@@ -27,7 +27,7 @@ use crate::failure::{Failure, While};
 use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
 use crate::preemption::StopSignals;
 use crate::records::Stores;
-use crate::{directory, display};
+use crate::{console, directory};
 
 const LOGIN_PAUSE: Duration = Duration::from_secs(2);
 
@@ -51,7 +51,7 @@ pub(super) fn find_checkpoint(
     (gathered, moved_to): (&mut Gathered, &BTreeSet<String>),
     signals: &StopSignals,
 ) -> Result<(Recalled, Option<Lock>), Failure> {
-    let slow = display::warn_if_disk_is_slow(out);
+    let slow = console::warn_if_disk_is_slow(out);
     let (own, listed) =
         (MachineList::of(fleet, config), config.hosts.0.iter().map(|host| host.name.as_str()));
     let start = Start {
@@ -82,7 +82,7 @@ pub(super) fn find_checkpoint(
 
 /// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
 pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) -> Result<(), Failure> {
-    let slow = display::warn_if_disk_is_slow(out);
+    let slow = console::warn_if_disk_is_slow(out);
     let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
     let Some(mut former) = MachineList::read(&start.records()) else { return Ok(()) };
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
@@ -169,7 +169,7 @@ impl MachineList {
     /// the last commit, at `floor`, may stay out of sight.
     fn recall(&mut self, start: &Start, (gathered, here): (&Gathered, Time), floor: Time) -> Recalled {
         let _notice =
-            say_if_slow("the machines of the run's last commit".into(), |text| display::warn(&text));
+            say_if_slow("the machines of the run's last commit".into(), |text| console::warn(&text));
         if Folder::any_has_store(start.out, &start.settings.job, floor) {
             self.copies = IN_STORE;
         }
@@ -186,7 +186,7 @@ impl MachineList {
         );
         if !silent.is_empty() {
             let silent = silent.join(", ");
-            display::warn(&format!(
+            console::warn(&format!(
                 "the run went on on {silent}, which never answered, so a commit that only they know of is given up"
             ));
         }
@@ -195,7 +195,7 @@ impl MachineList {
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
             let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
             dropped.truncate(MACHINES_SHOWN);
-            display::warn(&format!(
+            console::warn(&format!(
                 "the commit at {floor} has files on {}{more}, which this run can't reach. If only they have one, that \
                  work is done again. To keep it, stop and go on with those machines; a --store lets a run go on anywhere",
                 dropped.join(", ")
@@ -217,7 +217,7 @@ impl MachineList {
         let is_own = self.launcher == Some(launcher);
         let template = start.template.or(self.template.as_deref().filter(|_| is_own))?;
         if start.template.is_none() {
-            display::warn("logging in to the machines of the run's last commit, as its last launch did");
+            console::warn("logging in to the machines of the run's last commit, as its last launch did");
         }
         let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
         let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
@@ -230,11 +230,11 @@ impl MachineList {
         if let Some(last) = collection.last_commit().filter(|last| last.time() > floor)
             && let Err(why) = start.record(last)
         {
-            display::warn(&format!("the former machines' last commit was not recorded here ({why})"));
+            console::warn(&format!("the former machines' last commit was not recorded here ({why})"));
         }
         recalled.whole = collection.latest_on(self.machines.values());
         if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
-            display::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+            console::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
         }
         Some(recalled)
     }

@@ -13,7 +13,7 @@ use super::collection::Collection;
 use super::holdings::{Holdings, Transfer};
 use crate::failure::{Failure, While};
 use crate::records::Stores;
-use crate::{directory, display};
+use crate::{console, directory};
 
 pub(super) struct Gathered {
     out: PathBuf,
@@ -61,7 +61,7 @@ impl Gathered {
     pub fn sound_time(&self, found: Option<&Holdings>) -> Time {
         let Some((found, place)) = found.zip(self.place.as_ref()) else { return Time::ZERO };
         let errors = found.files.iter().filter_map(|&id| place.get(id).err());
-        let named = errors.inspect(|error| display::warn(&format!("{error}; another copy is looked for")));
+        let named = errors.inspect(|error| console::warn(&format!("{error}; another copy is looked for")));
         if named.count() == 0 { found.commit.time() } else { Time::ZERO }
     }
 

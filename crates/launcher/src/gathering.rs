@@ -14,7 +14,7 @@ use super::process::ProcessEvent;
 use super::protocol::{HostConfig, HostMessage, Update, encode};
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 
 impl Launcher<'_> {
@@ -56,7 +56,7 @@ impl Launcher<'_> {
         };
         let here = config.gathered.as_ref().map_or(Time::ZERO, |(found, _)| found.commit.time());
         let _notice =
-            say_if_slow("the hosts' files of the last checkpoint".into(), |text| display::warn(&text));
+            say_if_slow("the hosts' files of the last checkpoint".into(), |text| console::warn(&text));
         if here >= time {
             return;
         } else if self.last_commit.is_some() {
@@ -70,7 +70,7 @@ impl Launcher<'_> {
             if self.last_commit.is_some() || here == Time::ZERO {
                 gathered.remove();
             }
-            display::warn(&format!(
+            console::warn(&format!(
                 "the last checkpoint was not copied here ({why}), so the next launch needs the present machines' files"
             ));
         }

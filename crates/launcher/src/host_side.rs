@@ -30,8 +30,9 @@ use super::protocol::{self, HostConfig, HostMessage, Update};
 use super::starts::{Login, Starts};
 use super::subscribers::Subscribers;
 use crate::claim::{self, Claim};
+use crate::console;
+use crate::console::warn_if_disk_is_slow;
 use crate::directory::JOB;
-use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
 use crate::overwrite::Successor;
@@ -152,7 +153,7 @@ fn serve(
     }
     let simulation = scenario::rebuild(&settings.job, models)?;
     if !is_local {
-        let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| display::warn(&text));
+        let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| console::warn(&text));
         stop_other_launches(&out, &secret);
     }
     let starting = warn_if_disk_is_slow(&out);
@@ -305,7 +306,7 @@ fn send_partial_result(
                 Ok(piece) => is_mine(id.rank).then_some(piece)?,
                 Err(error) => {
                     let spare = disk.get(FileId::Piece(id)).ok()?;
-                    display::warn(&format!("{error}; its spare is used"));
+                    console::warn(&format!("{error}; its spare is used"));
                     _ = stores.put(&spare);
                     spare
                 }

@@ -86,8 +86,8 @@ use warpsim_cluster::{
     Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
 };
 use warpsim_command::{
-    arguments, claim, directory, display, failure, host, launched_hosts, overwrite, overwrite_order, partial,
-    preemption, records, scenario, slurm,
+    arguments, claim, console, directory, display, failure, host, launched_hosts, overwrite, overwrite_order,
+    partial, preemption, records, scenario, slurm,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
@@ -96,7 +96,8 @@ use warpsim_runtime::{Simulation, Usage};
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
-use crate::display::{Display, warn_if_disk_is_slow};
+use crate::console::warn_if_disk_is_slow;
+use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::partial::Parts;

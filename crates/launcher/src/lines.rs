@@ -75,7 +75,7 @@ impl Launcher<'_> {
 
     /// Whether what a host has just said may have been held up, here or on its way.
     pub(super) fn may_be_old(&self, host: HostId) -> bool {
-        crate::display::await_room();
+        crate::console::await_room();
         self.can_be_overtaken && self.supervisors[host.index()].is_behind()
     }
 

@@ -16,7 +16,7 @@ use super::protocol::{Query, decode, encode};
 use crate::failure::{Failure, While};
 use crate::overwrite_order::FolderMark;
 use crate::records::{self, Stores};
-use crate::{directory, display, overwrite};
+use crate::{console, directory, overwrite};
 
 pub fn answer_query() -> Result<(), Failure> {
     say(&build_hash().while_("reading this program")?);
@@ -46,7 +46,7 @@ pub fn answer_query() -> Result<(), Failure> {
 }
 
 fn say(answer: &impl serde::Serialize) {
-    display::print(encode(answer).trim_end());
+    console::print(encode(answer).trim_end());
 }
 
 /// Returns whether the job is new to this machine.

@@ -19,7 +19,7 @@ use warpsim_store::{Error, Store, is_absent, unless_absent};
 
 use super::machine_list::{IN_STORE, MachineFile, MachineList};
 use crate::failure::{Failure, While};
-use crate::{directory, display, records};
+use crate::{console, directory, records};
 
 /// The pause after a write has failed.
 const RETRY: Duration = Duration::from_millis(500);
@@ -36,7 +36,7 @@ async fn discard_damaged(store: &Store) {
             if let Err(error @ Error::Damaged(_)) = store.commit(checkpoint).await
                 && named.insert(checkpoint)
             {
-                display::warn(&format!("{error}; a later record takes its place"));
+                console::warn(&format!("{error}; a later record takes its place"));
                 store.discard_record(checkpoint).await;
             }
             thread::sleep(SCRUB_PAUSE);
@@ -75,7 +75,7 @@ impl Recorder {
         for (_, folder) in &folders {
             match last_recorded(folder, &name) {
                 // With a record of its own, a launcher can do without any host's disk.
-                Err(error) if synced > Time::ZERO => display::warn(&format!("{error}; it is passed over")),
+                Err(error) if synced > Time::ZERO => console::warn(&format!("{error}; it is passed over")),
                 recorded => hosts_floor = hosts_floor.max(recorded?),
             }
         }
@@ -83,7 +83,7 @@ impl Recorder {
         let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
         start_thread(thread::Builder::new(), move || scrubber.block_on(discard_damaged(&scrubbed)))
             .while_("starting")?;
-        let mut memory = LaunchersMemory::read(out, &name, |text| display::warn(&text));
+        let mut memory = LaunchersMemory::read(out, &name, |text| console::warn(&text));
         let in_folders = Vec::from_iter(folders.iter().map(|(_, folder)| remembered_in(folder, &name)));
         let remembered = memory.memory().with_folders(&in_folders, synced);
         let ((notes, to_note), mut noted) = (mpsc::channel(), Vec::new());

@@ -145,7 +145,7 @@ impl Supervisor {
 
     /// See [`LinkLag::is_ending_old`].
     pub fn is_ending_old(&mut self) -> bool {
-        crate::display::await_room();
+        crate::console::await_room();
         self.state.link.is_ending_old(Instant::now())
     }
 

@@ -12,7 +12,7 @@ use super::Fleet;
 use super::kept_command::LOGIN_TIMEOUT;
 use super::logins::Logins;
 use super::protocol::Query;
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, stopped_by_signal};
 use crate::overwrite_order::FolderMark;
 use crate::preemption::StopSignals;
@@ -29,7 +29,7 @@ impl Fleet {
         let (mut are_fit, mut why, began) = (BTreeMap::new(), "no answer came".to_owned(), Instant::now());
         let (mut are_most_fit, mut new_to_it) = (false, 0);
         let _slow =
-            say_if_slow("all hosts to say whether they can start".into(), |text| display::warn(&text));
+            say_if_slow("all hosts to say whether they can start".into(), |text| console::warn(&text));
         while are_fit.len() < all && began.elapsed() < if are_most_fit { LISTENING } else { LOGIN_TIMEOUT } {
             if signals.strongest().is_some() {
                 return Err(stopped_by_signal(None));
@@ -53,7 +53,7 @@ impl Fleet {
 
     /// Has each machine put its former run back. One that does not answer does so when that run's host next starts there.
     pub fn give_up(&self, settings: Settings, order: Option<u64>, signals: &StopSignals) {
-        let _slow = say_if_slow("the hosts to put the former run back".into(), |text| display::warn(&text));
+        let _slow = say_if_slow("the hosts to put the former run back".into(), |text| console::warn(&text));
         let mut logins = self.ask_all(&Query::GiveUp { settings: Box::new(settings), order });
         let (mut done, began) = (BTreeSet::new(), Instant::now());
         while done.len() < self.count_hosts()

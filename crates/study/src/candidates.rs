@@ -17,7 +17,7 @@ use crate::plan::{Plan, Skipped};
 use crate::point::{self, Point};
 use crate::scenario::{Finding, ModelKind, Scenario, Source};
 use crate::status::OUT_OF_MEMORY;
-use crate::{display, scheduler, validation};
+use crate::{console, scheduler, validation};
 
 /// As much as the main thread has.
 pub(crate) const STACK: usize = 8 << 20;
@@ -126,7 +126,7 @@ pub(crate) fn admit(
     let (mut valid, mut first_refusal) = (Vec::new(), None);
     let refuse = |values: &[String], failure: Failure| {
         if matches!(&failure, Failure::BadInput(_)) {
-            display::warn(&format!("Nothing was run, because of {}:", point::label(keys, values)));
+            console::warn(&format!("Nothing was run, because of {}:", point::label(keys, values)));
         }
         failure
     };

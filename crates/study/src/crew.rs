@@ -19,7 +19,7 @@ use crate::remote::{self, Dealer, Limits, Machines};
 use crate::scenario::ModelKind;
 use crate::scheduler::{self, Resources, Scheduler};
 use crate::status::{self, Status};
-use crate::{display, slurm};
+use crate::{console, slurm};
 
 /// The machines of a sweep. They serve its estimates, and then its finalists.
 pub(super) struct Crew<'a> {
@@ -237,7 +237,7 @@ impl Sweep<'_> {
 
     /// Leaves a run for the next command, since its folder can't be written. The others may yet have room.
     fn leave(&mut self, failure: &Failure) {
-        display::warn(&format!("A run is left undone: {failure}"));
+        console::warn(&format!("A run is left undone: {failure}"));
         self.abandoned += 1;
     }
 

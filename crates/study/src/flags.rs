@@ -14,7 +14,7 @@ use crate::arguments::{Fidelity, Run};
 use crate::choice::ChoiceFlags;
 use crate::failure::Failure;
 use crate::scenario::Source;
-use crate::{claim, directory, display};
+use crate::{claim, console, directory};
 
 #[derive(Args)]
 pub struct Flags {
@@ -119,7 +119,7 @@ impl Flags {
                 // The runs would do without it in silence. A sweep that has begun may, since it may have been removed.
                 match run.from.as_deref().map(claim::require_job) {
                     Some(Err(failure)) if self.out().join(directory::SWEEP).exists() => {
-                        display::warn(&format!("The runs that have not begun start from zero: {failure}"));
+                        console::warn(&format!("The runs that have not begun start from zero: {failure}"));
                     }
                     parent => _ = parent.transpose()?,
                 }

@@ -13,7 +13,7 @@ use super::table::Table;
 use crate::directory::RANKING;
 use crate::failure::{Failure, While};
 use crate::tables::field;
-use crate::{directory, display};
+use crate::{console, directory};
 
 impl Table {
     pub const FILES: [&str; 3] = directory::RESULT_TABLES;
@@ -35,7 +35,7 @@ impl Table {
         let table = Self::read(plan);
         match plan.successor() {
             Some(later) => {
-                display::warn(
+                console::warn(
                     "A later command has swept other values in this folder, and its files have that one's table.",
                 );
                 Self::read(&later).write(&later, &doing)?

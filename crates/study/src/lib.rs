@@ -59,7 +59,7 @@ use plan::{Finalists, Plan};
 use status::Status;
 use table::Table;
 use warpsim_command::{
-    arguments, claim, directory, display, failure, host, kept_checkpoints, outcome, preemption, publish,
+    arguments, claim, console, directory, failure, host, kept_checkpoints, outcome, preemption, publish,
     run_names, scenario, slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
@@ -82,7 +82,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let mut plan = plan.claim()?;
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
-    candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| display::print(line));
+    candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| console::print(line));
 
     let mut crew = Crew::new(flags, run_flags, machines, &signals);
     let mut left = crew.run(&plan, may_share.then_some(models));
@@ -127,13 +127,13 @@ fn conclude(plan: &Plan, left: usize, json: bool) -> Result<(), Failure> {
     let count = |test: fn(&Status) -> bool| statuses.clone().filter(|status| test(status)).count();
     let of = |some: usize| format!("{some} of the {} runs", count(|_| true));
     if plan.is_stored {
-        display::warn(&format!("Another release of warpsim made this sweep. {MODELS_MAY_DIFFER}"));
+        console::warn(&format!("Another release of warpsim made this sweep. {MODELS_MAY_DIFFER}"));
         if let open @ 1.. = count(|status| !status.is_final()) {
             return Err(Failure::Other(miette!("that release did not finish {}", of(open))));
         }
     }
     if let (0, unfinished @ 1..) = (left, count(|status| matches!(status, Status::Unfinished))) {
-        display::warn(&format!(
+        console::warn(&format!(
             "Other processes still have {}. The last to finish writes the whole table.",
             of(unfinished)
         ));

@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::run_names::short_hash;
 use crate::scenario::settings::Settings;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
-use crate::{claim, directory, display};
+use crate::{claim, console, directory};
 
 pub(super) const RUNS: &str = "runs";
 /// With fewer LPs than this for each, workers mostly wait for each other.
@@ -78,7 +78,7 @@ impl Point {
         let mut scenario = Scenario::read(&source, models)
             .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
             .inspect_err(|_| {
-                display::warn(&format!("Nothing was run, because of {}:", label(keys, &values)))
+                console::warn(&format!("Nothing was run, because of {}:", label(keys, &values)))
             })?;
         inputs.admit(&mut scenario)?;
         Ok(Self::of(scenario, None, source, keys, values))

@@ -13,7 +13,7 @@ use super::point::Point;
 use super::status::{ESTIMATED, Status};
 use super::table::Table;
 use crate::arguments::Fidelity;
-use crate::display::{print, warn};
+use crate::console::{print, warn};
 use crate::preemption::STOPPING;
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);

@@ -24,7 +24,7 @@ use super::scheduler::{self, Resources, Scheduler};
 use super::status;
 use super::stored_search::stored_answer;
 use super::study::{Study, rounded, show_answer};
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Source};
@@ -87,7 +87,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
     let accepted = stream.as_ref().ok().and_then(Option::as_ref);
     if let Some(answer) = stored_answer(&out, (source, models), accepted, service.as_ref())? {
-        display::warn(&format!("Another release of warpsim made this search. {MODELS_MAY_DIFFER}"));
+        console::warn(&format!("Another release of warpsim made this search. {MODELS_MAY_DIFFER}"));
         let [load, low, high] = ["load", "low", "high"].map(|key| answer[key].as_f64().unwrap_or_default());
         let finding = answer["rate"].as_f64().map_or_else(|| finding(load, low, high), capacity::finding);
         show_answer(&out, *json, answer, &finding);

@@ -9,8 +9,8 @@ use super::plan::Plan;
 use super::point::Point;
 use super::scheduler::{Resources, Scheduler};
 use super::table::Table;
+use crate::console::print;
 use crate::directory;
-use crate::display::print;
 use crate::failure::{Failure, While};
 
 pub(super) const FILE: &str = "saturation.json";

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use miette::miette;
 
 use super::point::Point;
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 use crate::scenario::{Finding, IgnoredKey};
 
@@ -83,6 +83,6 @@ pub(super) fn print_warnings(points: &[Point]) {
                 warning.invalid.fix = "it changes only the runs that it applies to".to_owned();
             }
         }
-        display::warn(&warning.render());
+        console::warn(&warning.render());
     }
 }

@@ -6,7 +6,7 @@ use warpsim_engine::{Scaling, count_lps};
 use warpsim_model::Time;
 
 use crate::arguments::HostsFlag;
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 use crate::forecast::{SLOW_RUN, core_seconds, roughly};
 use crate::host::{count_machines, parse_hosts};
@@ -40,9 +40,9 @@ pub(crate) fn command(
     let checked =
         read(source, models).and_then(|scenario| scenario.require_memory(machines()?).map(|()| scenario));
     match (&checked, json) {
-        (Ok(scenario), false) => display::print(&as_text(scenario)),
-        (Ok(scenario), true) => display::print(&as_json(scenario).to_string()),
-        (Err(failure), true) => display::print(&refusal_as_json(source, failure).to_string()),
+        (Ok(scenario), false) => console::print(&as_text(scenario)),
+        (Ok(scenario), true) => console::print(&as_json(scenario).to_string()),
+        (Err(failure), true) => console::print(&refusal_as_json(source, failure).to_string()),
         (Err(_), false) => {}
     }
     checked.map(drop)

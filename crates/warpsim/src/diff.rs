@@ -9,7 +9,7 @@ use serde_json::{Map, Value, json};
 use warpsim_command::figures;
 use warpsim_report::Record;
 
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 use crate::outcome::Assessment;
 use crate::provenance::Subjects;
@@ -75,7 +75,7 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
     changed
         .sort_by_key(|it| MAIN_FIGURES.iter().position(|main| it.name.ends_with(main)).unwrap_or(usize::MAX));
     if *json {
-        display::print(
+        console::print(
             &json!({ "type": "diff", "keys": keys, "figures": changed, "notes": notes }).to_string(),
         );
         return Ok(());
@@ -89,7 +89,7 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
         ),
     };
     let parts = [table("key", &keys, [false; 2]), table("figure", &changed, are_estimates), notes.join(" ")];
-    display::print(parts.join("\n\n").trim_end());
+    console::print(parts.join("\n\n").trim_end());
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use warpsim_run_folder::write_once;
 
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 
 /// Pairs each name with the text of that file in the project's `examples` folder.
@@ -69,10 +69,10 @@ pub(crate) fn command(Arguments { out }: &Arguments) -> Result<(), Failure> {
     for (name, text) in EXAMPLES {
         write(name, &text.replacen("#:schema ../schemas/", "#:schema ", 1))?;
         let purpose = text.lines().find_map(|line| line.strip_prefix("# ")).unwrap_or_default();
-        display::print(&format!("{name:21} {purpose}"));
+        console::print(&format!("{name:21} {purpose}"));
     }
     let first = out.join(EXAMPLES[0].0);
-    display::print(&format!(
+    console::print(&format!(
         "\nThey are in {}, and each begins with the commands to try. For a first result: warpsim run {}",
         out.display(),
         first.display()

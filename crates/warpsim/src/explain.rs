@@ -16,7 +16,8 @@ use warpsim_network::Network;
 use warpsim_run_folder::{withdraw_output, write_output};
 use warpsim_runtime::{Job, Progress, Simulation};
 
-use crate::display::{self, Display};
+use crate::console;
+use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::provenance::Subjects;
@@ -88,7 +89,7 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     let saved = trace.map_or(Ok(()), |trace| save(&subjects, out, TRACE, &trace));
     let explanation = directory::pretty(&explanation);
     let saved = saved.and(save(&subjects, out, EXPLANATION, &explanation));
-    display::print(if arguments.json { explanation } else { text }.trim_end());
+    console::print(if arguments.json { explanation } else { text }.trim_end());
     saved
 }
 
@@ -173,7 +174,7 @@ fn save(subjects: &Subjects, out: &Path, name: &str, contents: &str) -> Result<(
         written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
     match directory::blame_users_file(out, written, format_args!("writing {}", out.join(name).display())) {
         Err(failure) if is_refused => {
-            display::warn(&format!("warning: {failure}"));
+            console::warn(&format!("warning: {failure}"));
             Ok(())
         }
         saved => saved,

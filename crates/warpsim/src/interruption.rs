@@ -22,7 +22,7 @@ use crate::failure::{Failure, While};
 use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignal, StopSignals};
 use crate::records::{self, Stores};
 use crate::scenario::Scenario;
-use crate::{directory, display, what_if};
+use crate::{console, directory, what_if};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOADING: &str = "loading the checkpoint";
@@ -67,13 +67,13 @@ impl Sharing {
     /// It fails only if the run's credentials or its bucket are refused.
     pub fn fetch(&self) -> Result<Option<Time>, Error> {
         let Settings { out, job, .. } = &self.services.settings;
-        self.runtime.block_on(self.services.check_bucket(|text| display::warn(&text)))?;
+        self.runtime.block_on(self.services.check_bucket(|text| console::warn(&text)))?;
         let list = |here: Stores| here.interruptions(self.is_what_if).ok().zip(here.whole_checkpoints().ok());
         let Some((noted, whole)) = Stores::of_run(out, job, None).ok().and_then(list) else {
             return Ok(None);
         };
         let latest = whole.iter().map(|(it, _)| it.checkpoint).filter(|it| noted.contains(it)).max();
-        let _slow = say_if_slow("--store and --etcd to be read".into(), |text| display::warn(&text));
+        let _slow = say_if_slow("--store and --etcd to be read".into(), |text| console::warn(&text));
         let last = self.runtime.block_on(async {
             for (store, checkpoint) in self.services.interruptions(self.is_what_if).await? {
                 if Some(checkpoint) < latest {
@@ -88,7 +88,7 @@ impl Sharing {
                 }
                 match fetched {
                     Ok(()) => break,
-                    Err(error) => display::warn(&format!("a checkpoint in --store is passed over: {error}")),
+                    Err(error) => console::warn(&format!("a checkpoint in --store is passed over: {error}")),
                 }
             }
             Ok(self.services.last_commit().await?.0)
@@ -125,7 +125,7 @@ impl Sharing {
     }
 
     fn attempt<T>(&self, otherwise: &str, task: impl Future<Output = Result<T, Error>>) -> Option<T> {
-        self.runtime.block_on(task).inspect_err(|error| display::warn(&format!("{otherwise}: {error}"))).ok()
+        self.runtime.block_on(task).inspect_err(|error| console::warn(&format!("{otherwise}: {error}"))).ok()
     }
 }
 
@@ -148,7 +148,7 @@ impl<'a> Interruption<'a> {
         let files = stores.listing().while_(LOADING)?.into_iter().rev();
         Ok(files.filter(|file| noted.contains(&file.checkpoint)).find_map(|file| {
             let warn = |failure: &Failure| {
-                display::warn(&format!(
+                console::warn(&format!(
                     "The checkpoint at {} is passed over: {failure}",
                     file.checkpoint.time
                 ))

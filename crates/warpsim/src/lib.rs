@@ -35,9 +35,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_command::{
-    arguments, claim, directory, display, failure, forecast, host, kept_checkpoints, outcome, outlet,
-    overwrite, overwrite_order, partial, preemption, publish, records, run_names, scenario, service_url,
-    slurm, tables, upgrade, what_if,
+    arguments, claim, console, directory, display, failure, forecast, host, kept_checkpoints, outcome,
+    outlet, overwrite, overwrite_order, partial, preemption, publish, records, run_names, scenario,
+    service_url, slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
 use warpsim_model::Bytes;
@@ -60,8 +60,8 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         Ok(arguments) => arguments.command,
         Err(mistake) if mistake.use_stderr() => mistake.exit(),
         Err(help) => {
-            display::note_written(help.print());
-            return exit_code(display::check_output());
+            console::note_written(help.print());
+            return exit_code(console::check_output());
         }
     };
     // A handler whose stack overflows may hold its heap's lock, and a watchdog in the same process must still report it.
@@ -109,15 +109,15 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Witness => witness(models),
         Command::Finisher => finish(models),
     };
-    exit_code(outcome.and_then(|()| if is_run { Ok(()) } else { display::check_output() }))
+    exit_code(outcome.and_then(|()| if is_run { Ok(()) } else { console::check_output() }))
 }
 
 fn exit_code(outcome: Result<(), Failure>) -> ExitCode {
-    let status = outcome.map_or_else(display::report, |()| 0);
+    let status = outcome.map_or_else(console::report, |()| 0);
     if outlet::finish() {
         return status.into();
     }
-    display::warn(
+    console::warn(
         "The last lines of standard output are lost, because nobody has read them since the signal.",
     );
     status.max(1).into()

@@ -11,7 +11,7 @@ use warpsim_store::own;
 
 use crate::directory::{self, ESTIMATE, EXPLANATIONS, JOB, SWEEP, TABLES};
 use crate::failure::{Failure, While};
-use crate::{display, run_names};
+use crate::{console, run_names};
 
 /// The runs that a command reads. It holds no lock, so `run --overwrite` may replace them meanwhile.
 pub(crate) struct Subjects(Vec<(File, PathBuf)>);
@@ -55,7 +55,7 @@ fn require_own_figures(folder: &Path) -> Result<(), Failure> {
     let mut runs = listed.chain([Ok(folder.to_owned())]);
     match runs.try_fold(true, |are_proven, run| Ok(is_proven(&run?)? && are_proven)) {
         Ok(true) => {}
-        Ok(false) => display::warn(&format!(
+        Ok(false) => console::warn(&format!(
             "warning: {} lacks its receipts, so nothing shows that its figures are those of its {JOB}",
             folder.display()
         )),
@@ -101,7 +101,7 @@ fn is_proven(run: &Path) -> io::Result<bool> {
     {
         let why = error.to_string();
         let why = why.trim_end_matches(", and is in the way");
-        display::warn(&format!("warning: in {}, {why}, so its figures may be another run's", run.display()));
+        console::warn(&format!("warning: in {}, {why}, so its figures may be another run's", run.display()));
     }
     Ok(true)
 }

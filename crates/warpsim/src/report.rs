@@ -21,7 +21,7 @@ use crate::provenance::Subjects;
 use crate::publish::summary_text;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{claim, directory, display, partial, tables};
+use crate::{claim, console, directory, partial, tables};
 
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
@@ -34,11 +34,11 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     if is_read_only(&folders[0]) || keeps_anothers_page(&folders[0]) {
         let page = write_elsewhere(&report_page::with_receipt(&study.page()))
             .while_("writing the page in another folder")?;
-        display::warn(&format!(
+        console::warn(&format!(
             "{} can't be written, so the page is in another folder.",
             folders[0].join(REPORT).display()
         ));
-        display::print(&page.display().to_string());
+        console::print(&page.display().to_string());
         return Ok(());
     }
     let page = folders[0].join(REPORT);
@@ -48,7 +48,7 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
             .add(|| report_page::publish(&folders[0], &study.page()), || report_page::withdraw(&folders[0]))?
     };
     directory::blame_users_file(&folders[0], written, format_args!("writing {}", page.display()))?;
-    display::print(&page.display().to_string());
+    console::print(&page.display().to_string());
     Ok(())
 }
 

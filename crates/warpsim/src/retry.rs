@@ -23,7 +23,7 @@ use warpsim_runtime::Job;
 use crate::failure::{Failure, stopped_by_signal};
 use crate::host::TICK;
 use crate::preemption::StopSignals;
-use crate::{arguments, display};
+use crate::{arguments, console};
 
 /// A shortage that lasts longer is taken for a limit that is too low.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -71,7 +71,7 @@ pub(crate) fn pause(signals: &StopSignals) -> Result<(), Failure> {
     _ = rustix::thread::set_name(&process_name);
     let least = now().saturating_sub(short_since).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
     let pause = least.mul_f64(1.0 + warpsim_transport::random() as f64 / u64::MAX as f64);
-    display::warn(&format!("There are too many processes, so the run tries again in {pause:.0?}."));
+    console::warn(&format!("There are too many processes, so the run tries again in {pause:.0?}."));
     let due = now() + pause;
     while now() < due && signals.strongest().is_none() {
         // Its former workers count against the limit until they are reaped.

@@ -14,7 +14,9 @@ use warpsim_runtime::Job;
 
 use crate::arguments::{self, Fidelity, HostsFlag};
 use crate::claim::{self, Claim};
-use crate::display::{self, Display, warn_if_disk_is_slow};
+use crate::console;
+use crate::console::warn_if_disk_is_slow;
+use crate::display::Display;
 use crate::failure::{Failure, Shortage, While};
 use crate::launch::{self, Fleet};
 use crate::overwrite::Successor;
@@ -155,7 +157,7 @@ fn run_in_folder(
 /// Returns whether the folder could be left as it was.
 fn give_up(out: &Path, job: &Job, why: &Failure, keeps_checkpoints: bool) -> bool {
     if why.shortage() == Some(Shortage::DiskSpace) {
-        display::warn(&format!(
+        console::warn(&format!(
             "--overwrite keeps the old run until the new one has begun, so the disk needs room for both. \
              To give the old one up first, remove `hosts` and `tables` from {}.",
             out.display()
@@ -163,7 +165,7 @@ fn give_up(out: &Path, job: &Job, why: &Failure, keeps_checkpoints: bool) -> boo
     }
     let warn = |failure: &Failure| {
         let place = out.join(set_aside::REPLACED);
-        display::warn(&format!("The former run stays in {} for now: {failure}", place.display()))
+        console::warn(&format!("The former run stays in {} for now: {failure}", place.display()))
     };
     overwrite::give_up(out, job, keeps_checkpoints).inspect_err(warn).is_ok()
 }

@@ -17,8 +17,9 @@ use warpsim_run_folder::FolderLock;
 use warpsim_runtime::{ProcessFailure, Progress, Replay, Simulation, Usage, WitnessProcess};
 
 use crate::claim::Claim;
+use crate::console;
 use crate::directory::{self, BY_PRODUCTS, VERDICT};
-use crate::display::{self, Display, Process};
+use crate::display::{Display, Process};
 use crate::failure::{Failure, While, stopped_by_signal};
 use crate::interruption::{self, Interruption, Sharing};
 use crate::kept_checkpoints::CheckpointWriter;
@@ -273,7 +274,7 @@ pub(crate) fn check_prefix(
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
     let report = move |failure: ProcessFailure| {
         let why = failure.explain(|call| simulation.describe_call(call));
-        display::report_past_handler(Failure::Other(miette!("{why}")))
+        console::report_past_handler(Failure::Other(miette!("{why}")))
     };
     warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }

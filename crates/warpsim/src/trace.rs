@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use miette::miette;
 use warpsim_report::Trace;
 
-use crate::display;
+use crate::console;
 use crate::failure::{Failure, While};
 
 #[derive(clap::Args)]
@@ -42,6 +42,6 @@ pub(crate) fn command(Arguments { folder, out, ranks }: &Arguments) -> Result<()
         Failure::BadInput(miette!(help = "give --out another file", "can't write {}: {error}", out.display()))
     })?;
     trace.write(&mut file).and_then(|()| file.flush()).while_(format_args!("writing {}", out.display()))?;
-    display::print(&out.display().to_string());
+    console::print(&out.display().to_string());
     Ok(())
 }

@@ -6,7 +6,7 @@ use warpsim_command::forecast::{SLOW_RUN, roughly};
 
 use crate::arguments::Fidelity;
 use crate::columns::{align, headed, short_keys};
-use crate::display::print;
+use crate::console::print;
 use crate::flags::Flags;
 use crate::plan::{Finalists, Plan};
 use crate::point::Point;

@@ -6,7 +6,7 @@
 use crate::arguments::Fidelity;
 use crate::candidates::{Candidate, Reader};
 use crate::choice::ChoiceFlags;
-use crate::display;
+use crate::console;
 use crate::failure::Failure;
 use crate::plan::{Finalists, Plan};
 use crate::point::{self, Point};
@@ -37,7 +37,7 @@ pub(crate) fn sample(plan: &Plan, flags: &ChoiceFlags, models: &[ModelKind]) -> 
     }
     match refusal.filter(|_| found.is_empty()) {
         Some(failure) => {
-            display::warn("Nothing was run, because the finalists could not be run as packets:");
+            console::warn("Nothing was run, because the finalists could not be run as packets:");
             Err(failure)
         }
         None => Ok(found),
@@ -66,10 +66,10 @@ impl Finalists {
                     left -= 1;
                 }
                 Err(failure @ Failure::BadInput(_)) if flags.skip_invalid => {
-                    display::warn(&format!("{} is no finalist: {failure}", design.label))
+                    console::warn(&format!("{} is no finalist: {failure}", design.label))
                 }
                 Err(failure) => {
-                    display::warn(&format!("No finalist was run, because of {}:", design.label));
+                    console::warn(&format!("No finalist was run, because of {}:", design.label));
                     return Err(failure);
                 }
             }

@@ -15,7 +15,7 @@ use warpsim_store::own;
 use super::tables::ReplayedTables;
 use crate::directory::TABLES;
 use crate::failure::{Failure, While};
-use crate::{directory, display, publish};
+use crate::{console, directory, publish};
 
 pub(super) const EXTRA: &str = "is there, and the sequential run has none";
 pub(super) const DIFFERS: &str = "differs from the sequential run's";
@@ -43,7 +43,7 @@ pub(super) fn compare_result(
 ) -> Result<(), Failure> {
     refuse_extra(&out.join("diagnostic.json"))?;
     compare(&out.join("result.json"), publish::result_json(conclusion, job).as_bytes())?;
-    display::print("result.json matches the sequential run, byte for byte");
+    console::print("result.json matches the sequential run, byte for byte");
     compare(&out.join("summary.txt"), publish::summary_text(conclusion, job).as_bytes())?;
     tables.map_or(Ok(()), |tables| compare_tables(out, tables, conclusion))
 }
@@ -53,7 +53,7 @@ pub(super) fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<
     refuse_extra(&out.join("result.json"))?;
     list_tables(&tables).iter().try_for_each(|name| refuse_extra(&tables.join(name)))?;
     compare(&out.join("diagnostic.json"), directory::pretty(diagnostic).as_bytes())?;
-    display::print("diagnostic.json matches the sequential run, byte for byte");
+    console::print("diagnostic.json matches the sequential run, byte for byte");
     Ok(())
 }
 
@@ -72,8 +72,8 @@ pub(super) fn compare_tables(
     list_tables(published).difference(&names).try_for_each(|name| refuse_extra(&published.join(name)))?;
     match names.len() {
         0 => {}
-        1 => display::print("its one table matches the sequential run"),
-        count => display::print(&format!("all {count} tables match the sequential run")),
+        1 => console::print("its one table matches the sequential run"),
+        count => console::print(&format!("all {count} tables match the sequential run")),
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use super::comparison::{DIFFERS, EXTRA, compare_tables};
 use super::tables::ReplayedTables;
 use crate::directory::PARTIAL;
 use crate::failure::{Failure, While};
-use crate::{display, partial};
+use crate::{console, partial};
 
 /// A `partial.json` as it was at first. A run that goes on may replace or remove it before the replay gets there.
 pub(super) struct PartialResult<'a> {
@@ -52,7 +52,7 @@ impl<'a> PartialResult<'a> {
         if partial::json(&conclusion, job, until).as_bytes() != text {
             return object(DIFFERS);
         }
-        display::print("partial.json matches the sequential run, byte for byte");
+        console::print("partial.json matches the sequential run, byte for byte");
         let Some(mut tables) = tables else { return Ok(()) };
         tables.add_rows(&rows)?;
         let compared = compare_tables(out, tables, &conclusion);

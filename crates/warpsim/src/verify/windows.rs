@@ -18,7 +18,7 @@ use super::partial_result::PartialResult;
 use super::tables::ReplayedTables;
 use crate::failure::{Failure, While};
 use crate::records::Stores;
-use crate::{display, publish, sequential, what_if};
+use crate::{console, publish, sequential, what_if};
 
 const READING: &str = "reading the checkpoints";
 /// As much as the main thread usually has.
@@ -97,7 +97,7 @@ impl Run<'_> {
             let start = kept.iter().map(|(commit, _)| commit).rfind(|commit| commit.time() <= partial.until);
             self.verify_partial(partial, start)?;
         }
-        display::print(&format!("{} of {} windows were replayed, and all match", chosen.len(), all.len()));
+        console::print(&format!("{} of {} windows were replayed, and all match", chosen.len(), all.len()));
         Ok(())
     }
 
@@ -116,7 +116,7 @@ impl Run<'_> {
         let bug = advance(&mut *replay, end.map_or(Time::MAX, Commit::time), &mut tables, has_failed)?;
         let events = replay.totals().events() - events_before;
         let Some(end) = end else {
-            display::print(&format!("from {from} to the end: {events} events were replayed"));
+            console::print(&format!("from {from} to the end: {events} events were replayed"));
             return match bug.map_or_else(|| replay.conclude(), Err) {
                 Ok(conclusion) => compare_result(self.out, &conclusion, tables, self.job),
                 Err(diagnostic) => compare_diagnostic(self.out, &diagnostic),
@@ -137,7 +137,7 @@ impl Run<'_> {
         if figures != self.figures(kept.conclude_partial(time)) {
             return Err(differs("a figure is".into()));
         }
-        display::print(&format!(
+        console::print(&format!(
             "from {from} to {time}: {events} events, every LP's state and all figures match"
         ));
         Ok(())

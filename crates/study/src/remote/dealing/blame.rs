@@ -11,7 +11,7 @@ use super::member::Member;
 use super::settings::LONGEST_OUTAGE;
 use super::task::Failures;
 use crate::child::Setback;
-use crate::display::warn;
+use crate::console::warn;
 use crate::failure::Failure;
 use crate::remote::protocol::RunName;
 

@@ -14,7 +14,7 @@ use super::settings::{Limits, Settings, WAIT_NOTICE};
 use super::sources::Sources;
 use super::task::{Attempt, Failures, Task, Work};
 use crate::child::ChildProgress;
-use crate::display::warn;
+use crate::console::warn;
 use crate::point::Demand;
 use crate::remote::protocol::{Ending, Hello, Keeper, Key, Order, RunName, Ticket};
 use crate::remote::wire::Wire;

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::display::warn;
+use crate::console::warn;
 use crate::point::Demand;
 use crate::remote::protocol::{Keeper, Order, RunName};
 use crate::remote::wire::Wire;

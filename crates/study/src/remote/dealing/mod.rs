@@ -56,7 +56,7 @@ use crate::failure::{Failure, While};
 use crate::point::Point;
 use crate::preemption::StopSignals;
 use crate::scheduler::Resources;
-use crate::{directory, display};
+use crate::{console, directory};
 
 /// The step of the board's clock.
 const BOARD_TICK: Duration = Duration::from_millis(100);
@@ -273,7 +273,7 @@ fn announce(address: SocketAddr, json: bool) {
         true => format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port()),
         false => address.to_string(),
     };
-    display::print(&match json {
+    console::print(&match json {
         true => json!({ "type": "listening", "address": name }).to_string(),
         false => format!("To add a machine, run there: warpsim join {name}"),
     });

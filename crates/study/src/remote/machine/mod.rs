@@ -46,7 +46,7 @@ use crate::child::folder_flag;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scheduler::{self, Resources};
-use crate::{directory, display};
+use crate::{console, directory};
 
 /// What a study that logs in gives as its address.
 pub(super) const BY_LOGIN: &str = "-";
@@ -253,7 +253,7 @@ impl Machine {
                     self.leave(Ok(()));
                 } else {
                     self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
-                    display::warn("The sweep has stopped before its end, and is waited for.");
+                    console::warn("The sweep has stopped before its end, and is waited for.");
                     study.close();
                 }
             }

@@ -13,7 +13,7 @@ use warpsim_cluster::build_hash;
 use warpsim_runtime::start_thread;
 use warpsim_transport::{Credentials, DialError, Line, Mismatch, Secret, random};
 
-use crate::display::warn;
+use crate::console::warn;
 use crate::failure::{Failure, While};
 use crate::remote::protocol::{Login, Order};
 use crate::remote::wire::{Assembly, Way, Wire, frame_in};
