@@ -29,6 +29,17 @@ In blocks of 128 rows, a column keeps its least value and the bytes in which its
 The next step is to compile a GOAL or Chakra rank when a worker first asks for it. That needs each rank's place in the file and its count of operations in the job, and a send's tag in its notice.
 It would save hosts' processor time and little waiting, since the launcher reads the whole trace first in any case.
 
+## Compiling through a file
+
+Each of two hosts still peaked at 1.5 GB for a CSV file of 2.1. The peak was the compiling, which held all flows and then all tables, and not the run. Both now go to a file with no name once they pass 48 MiB, and the schedule is written from there.
+
+| 80 million messages on two hosts, which share six busy cores and run the first twelfth; two runs each, in turn | a host's own memory, MB | with mapped files | seconds to the start |
+| --- | --- | --- | --- |
+| before | 1,492 and 1,468 | 1,484 | 35 and 46 |
+| after | 117 and 116 | 447 and 427 | 39 and 34 |
+
+Every host still parses the whole file. A trace of under 256 MiB is still held as text in each host's job, and Chakra's are still compiled in memory.
+
 ## A proof in place of the dry run
 
 `llama-24k` ran 0.94 times as fast as in 0.1.0. Its dry run took 3.2 s for 1.2 million operations, since it goes from rank to rank in the order of time, and its job of 58 MB was printed five times and parsed once.
