@@ -35,7 +35,7 @@ impl Switch {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         if self.may_go_by_output(frames.len(), network) {
-            if through - cx.now() < self.least_span(network) {
+            if through.saturating_sub(cx.now()) < self.least_span(network) {
                 return self.advance_briefly(frames, through, network, cx);
             }
             let interval = self.records.interval_from(cx.now(), network);
