@@ -58,3 +58,61 @@ With `--workers 800`, all should be linked directly, where they relayed over a g
 
 **The rehearsal.** Six hosts had a core each of a busy machine, and addresses that were 2 ms apart and sent 70 MB/s each. The main job took 49.4 s against 51.9 for 0.2.3, in one run each, and gave the sequential digest.
 So few cores are bound by their events, and that says nothing of a hundred VMs. In shorter runs on three such hosts, both builds sometimes took a host for slow while it copied its last checkpoint.
+
+**The answer.** By default the main job is 1.29 times as fast as in 0.2.3, and with `--workers 800` 1.13 times. It takes 6.3 s, and not 5. And the default is slower than half as many hosts.
+So all four aims are missed, the first by less than the noise. Twice as many hosts, which is `--workers 800`, are slower than the default.
+
+The new build was a candidate for 0.3.0, with `MOST_SENDERS` at 4. The VMs were held for under six minutes, which is 75 core-hours. They met before each run, and began it within 0.12 s of each other.
+Times run from launch to the exit of host 0, and the last host ended within 0.1 s of it. No run was cut short, or had a recovery or a move, and each gave its build's sequential `result.json`, byte for byte.
+
+These are all the runs, in their order. "25" is the new build with default flags and a list of only 25 VMs: the first, and the 24 others that had lost least time so far. "49" is such a list and the first 24 of the rest.
+
+| | wall, s | hosts that worked | rounds | GB sent | workers' seconds: events | messaging | idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new | 9.05 | 49 | 608 | 4.5 | 162 | 158 | 2,668 |
+| 0.2.3 | 8.21 | 25 | 739 | 4.3 | 180 | 103 | 1,049 |
+| new, `--workers 800` | 8.41 | 87 | 613 | 5.2 | 231 | 285 | 4,371 |
+| 0.2.3, `--workers 800` | 9.83 | 83 | 715 | 8.7 | 265 | 199 | 5,090 |
+| 25 | 5.54 | 25 | 597 | 4.0 | 146 | 98 | 677 |
+| new | 6.18 | 49 | 608 | 4.3 | 162 | 157 | 1,600 |
+| 0.2.3 | 8.16 | 26 | 921 | 4.5 | 168 | 101 | 1,105 |
+| new, `--workers 800` | 12.08 | 80 | 622 | 5.1 | 238 | 271 | 6,208 |
+| 0.2.3, `--workers 800` | 8.78 | 80 | 726 | 8.7 | 264 | 195 | 4,182 |
+| 25 | 5.59 | 24 | 610 | 4.0 | 145 | 99 | 660 |
+| new | 6.31 | 48 | 625 | 4.3 | 159 | 152 | 1,595 |
+| 0.2.3 | 7.44 | 24 | 714 | 4.5 | 175 | 99 | 866 |
+| new, `--workers 800` | 8.32 | 80 | 612 | 5.0 | 230 | 262 | 3,835 |
+| 0.2.3, `--workers 800` | 9.51 | 80 | 730 | 8.7 | 262 | 195 | 4,619 |
+| 25 | 5.75 | 24 | 602 | 4.0 | 145 | 98 | 669 |
+| new † | 6.19 | 50 | 606 | 4.3 | 160 | 160 | 1,632 |
+| 49 | 11.10 | 41 | 585 | 4.5 | 165 | 143 | 2,945 |
+| 25 | 6.70 | 24 | 570 | 4.0 | 145 | 97 | 865 |
+| 49 | 6.70 | 40 | 648 | 4.2 | 155 | 132 | 1,501 |
+| 25 | 6.56 | 24 | 604 | 4.0 | 143 | 96 | 791 |
+| 49 | 7.49 | 40 | 603 | 4.3 | 158 | 134 | 1,762 |
+| 25 † | 5.95 | 23 | 609 | 3.9 | 142 | 96 | 662 |
+
+The 25 were picked afresh for the last six runs. † It wrote a timeline.
+
+**25 hosts beat more in all six pairs,** with medians of 5.6 against 6.3 s beside the default, and of 6.6 against 7.5 s beside the list of 49. That list was tried to take the 51 spares out of the comparison.
+It did not do that cleanly: it held noisy VMs, of which the run set eight or nine aside. And the 25 were picked for being quiet, which the default does only for the worst VMs. So the true gap may be less than a tenth. Nothing suggests that 49 are better.
+
+**Where the time went,** in the two runs with a timeline. Each cell has the seconds, and the median round.
+
+| | 50 hosts of 100 | 23 hosts of 25 |
+| --- | --- | --- |
+| from launch to the first round | 0.46 | 0.42 |
+| to 50 µs, 101 rounds | 1.30; 9.6 ms | 1.37; 12.7 ms |
+| to 150 µs, 199 rounds | 1.50; 7.3 ms | 1.81; 7.8 ms |
+| to 250 µs, about 200 rounds | 1.45; 6.2 ms | 1.28; 5.9 ms |
+| the thin tail, about 110 rounds | 0.62; 4.9 ms | 0.43; 3.0 ms |
+| from the last round to the exit | 0.86 | 0.64 |
+
+**What stood in the way.**
+
+- **The exchange.** A round with almost no events takes 4.9 ms among 50 hosts, and 3.0 among 23. Six hundred of those are 2.9 s against 1.8. Twice the cores save about as much in the dense rounds, and no more: both runs spent 4.9 s in rounds.
+  Workers are idle for four fifths of their time or more on 40 hosts and up, and for three quarters on 25. So the guess that four senders make a peer a quarter as dear did not pay on these VMs, whose network runs in software on their own cores.
+- **The start and the end** take 1.1 to 1.3 s, and the end is longer with more hosts.
+- **One VM that begins to lose time.** In each of the new build's three worst runs, of 9.05, 12.08 and 11.10 s, one working VM lost 21, 29 and 34% of its time during the run, and no work was moved off it. Spares are chosen by what a VM has lost before the run. More hosts meet such a VM more often.
+- **Spares under `--workers 800`.** Both builds set 13 to 20 VMs aside for stolen time, so 800 workers had 640 to 696 cores. Yet the mean VM lost only about 1% during those runs.
+- **Direct links** cut the bytes with 800 workers from 8.7 to 5.1 GB, but raised the time in messaging from about 195 to 270 s. The new build was not run with relays, so what the links gain by themselves is not known.
