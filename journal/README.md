@@ -188,6 +188,7 @@ Some things that the entries take for granted:
 - [Version 35](version-35.md): fewer timers for short messages.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
+- [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
 - [Crates that build side by side](crates.md): a clean build in 99 s for 391, and a user's edit in 7 s.

@@ -3,7 +3,7 @@
 **The problem.** The main job took [2.5 to 3 times its limit](where-time-goes.md), and the aim was twice. `bench/fat-tree-collectives` had gained nothing since 0.2.3, and `bench/hyperx-hot-spots` took a third more memory.
 
 **The result** is about 5% on the main job, so the aim is still missed. `5c4de069` and `045b58c3` ran in pairs on 32 cores. The later one also has a change to how workers wait, which is why `hot-groups` gains.
-The machine was slower than when [the main job took 5.3 s](../docs/performance.md). Results and tables were the same, byte for byte, but for the model's version.
+The machine was slower than when [the main job took 5.3 s](timings-of-version-35.md#an-earlier-build-against-023). Results and tables were the same, byte for byte, but for the model's version.
 
 | | before, s | after, s | core-seconds of events, before; after | GiB, before; after |
 | --- | --- | --- | --- | --- |

@@ -45,7 +45,7 @@ Nothing is sent over a network, and no worker waits for the disk: the host's pro
 
 Commit `8798a5b5` on the same machine, with nothing beside it and its folder in memory. With the timeline on, three runs took 6.32, **6.60** and 6.63 s, and this is the middle one.
 The machine was slower than at the first table, so **the two tables' seconds can't be compared.** Five minutes later, with no timeline, it took 6.14, 5.81 and 6.11 s in turn with 9.17, 7.28 and 7.54 for 0.2.3.
-On [another machine](../docs/performance.md#against-023) it took 5.3 s. So it takes **2.5 to 3.1 times the limit**, and the aim of twice is missed.
+On [another machine](timings-of-version-35.md#an-earlier-build-against-023) it took 5.3 s. So it takes **2.5 to 3.1 times the limit**, and the aim of twice is missed.
 
 | phase | rounds | half done, s | 90% | all | to the next round | a round, ms: median; slowest 1% | workers' time up to the 90% | why the last was last, by the tail's time |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
