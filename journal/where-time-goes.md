@@ -58,8 +58,23 @@ On [another machine](timings-of-version-35.md#an-earlier-build-against-023) it t
 
 Building takes a quarter of its time and the thin rounds half. The slowest dense rounds are 1.5 times the median, where they were 3.3 times. Those were probably the ones in which arenas grew.
 
+## With mail in pages, and cheaper checkpoints
+
+Commit `38345e1d` on the same machine, with nothing beside it. With the timeline on, three runs took 6.81, 5.51 and **5.68** s, and this is the middle one: **2.7 times the limit.** The first came just after the tests.
+
+| phase | rounds | half done, s | 90% | all | next round | a round, ms: median; 99th | workers' time up to the 90% | what the last one was at, by the tail's time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| launch |  |  |  |  | 0.09 |  |  |  |
+| building LPs | 1 | 0.03 | 0.03 | 0.03 | 0.03 | 33.66; 33.66 | computing 71%, waking, and finding work 15%, waiting for others 14% | a usual step, begun late 100% |
+| thin rounds | 423 | 0.11 | 0.12 | 0.14 | 0.16 | 0.05; 3.28 | computing 86%, waiting for others 9%, mail 3%, waking, and finding work 2% | slow events 69%, a usual step, begun late 27%, slow mail 2%, more events 2% |
+| dense rounds | 423 | 4.60 | 4.74 | 4.91 | 4.98 | 12.34; 18.36 | computing 83%, mail 14%, waiting for others 3% | a usual step, begun late 47%, slow events 43%, slow mail 10% |
+| saving | 2 | 0.12 | 0.13 | 0.14 | 0.14 | 68.67; 111.65 | saving 85%, waiting for others 14% | slow saving 100% |
+| publishing |  |  |  |  | 0.27 |  |  |  |
+
+Mail has fallen from 19% of the dense rounds to 14%, waiting from 6% to 3%, and their tail from 0.33 s to 0.17. In turn with 0.2.3 on [another machine](timings-of-version-35.md), none of that could be told from noise.
+
 ## What stands in the way
 
-- **Dense rounds are 87% of the run, and workers are busy for 94% of those up to the 90%.** So only less work for each packet helps. No loop has over a sixth of the time: [the profile, and the next steps](vectors-and-bits.md#what-stands-in-the-way).
-- **Mail is a fifth of a dense round.**
-- **The tail is 0.33 s,** and saving and publishing take 0.53 s. With launch and building, that is half of the limit before any event is counted.
+- **Dense rounds are 88% of the run, and workers are busy for 97% of those up to the 90%.** So only less work for each packet helps. No part is large, and [the next steps](stalls-and-the-end.md) should give 2 to 3% each.
+- **Mail is a seventh of a dense round.**
+- **The tail is 0.17 s,** and saving and publishing take 0.41 s. With launch and building, that is a third of the limit before any event is counted.
