@@ -45,7 +45,7 @@ Estimates for scalar code were always about half of the real count. Those for ve
 
 Seconds of three alternating runs, on a quiet machine with 32 cores and no AVX-512. All digests were equal.
 
-| | before, `8bd41811` | after, `5558bed5` | speed |
+| | before, `97bb4f98` | after, `225ed91f` | speed |
 |---|---|---|---|
 | rings of 6 MiB, one worker | 2.16, 2.09, 2.03 | 1.44, 1.41, 1.47 | 1.45 |
 | rings of 768 KiB, one worker | 2.31, 2.18, 2.10 | 1.69, 1.76, 1.72 | 1.27 |

@@ -43,7 +43,7 @@ The search in [the guide](../docs/screening.md#a-thousand-designs) has 1,404 com
 | with checks on, once one rank acts for its team | 779, for all of it |
 | release, likewise | 613, in 273 s and 119 MB |
 
-On 32 quiet cores, `38345e1d` took 34 s and 768 core-seconds, where the aim was ten minutes. The page has 2.8 MB. Chromium drew it in 4 to 7 s on those cores, and a filter took 0.2 to 0.3 s.
+On 32 quiet cores, `f85f5ca1` took 34 s and 768 core-seconds, where the aim was ten minutes. The page has 2.8 MB. Chromium drew it in 4 to 7 s on those cores, and a filter took 0.2 to 0.3 s.
 With the guide's budget, its three finalists took 12.2 minutes and 17,000 core-seconds as packets, for a forecast of 14,000 and an aim of an hour. Their errors were −3.0%, −2.7% and 0.0%, and the first two, which had equal estimates, changed places. In the guide's small search the finalists' errors were −9%, −1% and −18%.
 
 ## `saturate`

@@ -1,12 +1,12 @@
 # The timings of version 35, and of a build before it
 
-[The performance page](../docs/performance.md#against-023) has every run of `38345e1d`, in turn with 0.2.3 (`763513f2`). This entry says how far to trust them, and keeps the table that they replaced.
+[The performance page](../docs/performance.md#against-023) has every run of `f85f5ca1`, in turn with 0.2.3 (`763513f2`). This entry says how far to trust them, and keeps the table that they replaced.
 
 ## How far to trust them
 
 The machine's processors waited for their host's for this long, in seconds summed over all 32:
 
-| turn | 0.2.3, which ran first | `38345e1d` |
+| turn | 0.2.3, which ran first | `f85f5ca1` |
 | --- | --- | --- |
 | 1 | 425 | 6 |
 | 2 | 6 | 2 |

@@ -60,7 +60,7 @@ Building takes a quarter of its time and the thin rounds half. The slowest dense
 
 ## With mail in pages, and cheaper checkpoints
 
-Commit `38345e1d` on the same machine, with nothing beside it. With the timeline on, three runs took 6.81, 5.51 and **5.68** s, and this is the middle one: **2.7 times the limit.** The first came just after the tests.
+Commit `f85f5ca1` on the same machine, with nothing beside it. With the timeline on, three runs took 6.81, 5.51 and **5.68** s, and this is the middle one: **2.7 times the limit.** The first came just after the tests.
 
 | phase | rounds | half done, s | 90% | all | next round | a round, ms: median; 99th | workers' time up to the 90% | what the last one was at, by the tail's time |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
