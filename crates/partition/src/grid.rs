@@ -34,7 +34,7 @@ pub struct Grid {
 }
 
 /// How many frames a host with so many `workers` handles in the time of one.
-pub(crate) fn senders(workers: usize) -> f64 {
+fn senders(workers: usize) -> f64 {
     workers.clamp(1, MOST_SENDERS) as f64
 }
 

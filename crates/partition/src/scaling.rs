@@ -8,7 +8,6 @@ use std::time::Duration;
 use warpsim_model::{Segment, Time};
 
 use crate::Grid;
-use crate::grid::senders;
 
 /// Each step of an exchange waits anew for the slowest host, and takes this many round trips.
 const STEP: f64 = 3.0;
@@ -27,7 +26,7 @@ const EVENTS_BY_WEIGHT: f64 = 1.0;
 pub fn round_trips_in_a_round(events: f64, hosts: usize, workers: usize) -> f64 {
     let (grid, share) = (Grid::for_load(hosts, workers, events), 1.0 / hosts as f64);
     let step = if hosts == 1 { 0.0 } else { STEP + EVENT * events * share * (1.0 - share) };
-    step * grid.steps() as f64 + FRAME * grid.most_peers() as f64 / senders(workers)
+    step * grid.steps() as f64 + FRAME * grid.most_peers() as f64
 }
 
 /// What a model's rounds are expected to hold.
@@ -90,7 +89,7 @@ mod tests {
     #[test]
     fn more_events_in_a_round_can_use_more_hosts() {
         assert_eq!(hosts(9, 20_000, BETWEEN_VMS), 1);
-        assert!((44..=56).contains(&hosts(460, 4_000_000, BETWEEN_VMS)));
+        assert!((20..=32).contains(&hosts(460, 4_000_000, BETWEEN_VMS)));
         assert!(hosts(1184, 40_000_000, BETWEEN_VMS) >= 80);
     }
 
