@@ -98,3 +98,55 @@ Sharing costs the main job less than the half that the rule assumed, so the gain
 rule of one worker a core, and was removed. Four busy programs cost the main job about a quarter.
 
 Counting the workers' waits as the others' unmet demand was a mistake: four programs were taken for five or six.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### How many hosts work
+
+`--workers N` is the number on all hosts together, and each host runs one at
+least; by default there is one for each core, and none for a [tiny run](../docs/performance.md#tiny-runs). Where a host has more workers than cores, they take turns of 0.2 s: the work is divided for the cores, and
+the workers that wait for a turn sleep. So more workers than cores gain nothing, and [cost little](seats.md). `run.json` has `workers_at_once`.
+
+More machines are not always faster, and [one rule](../docs/performance.md#will-a-cluster-help) says whether they will be. Without `--workers`, a run measures the round trip between its hosts,
+gives work to as many as should pay on that network, and says so. It then [corrects that number](#moves) by the rounds that it measures. The other hosts are *spares*: one takes over whenever a host is lost or evicted.
+They keep copies of checkpoints only where the hosts that work span too few machines or racks. `run.json` lists them in `spare_hosts`. With `--workers` the run only says when fewer hosts would be quicker, and why.
+But a scenario of 128 parts or more, such as groups of a dragonfly, is never given to more hosts than it has parts.
+
+**VMs that lose time to their neighbours** hold up every round. Each host reports the *steal time* that its kernel has counted since it booted, and those with the most are the spares. A host
+that has lost a tenth of its time or more, and four times what the median host has, is a spare even with `--workers`. That applies to a fifth of the hosts at most, never to the leader, and the run says so. The other hosts then start its workers.
+
+### Moves
+
+Work is also moved when nothing has failed. A `{"type":"moving","reason":…}` line says why, and `started` and `resumed` follow as after a failure.
+The new epoch begins at a checkpoint taken for the purpose, or goes back to the last one if that is quicker. Each epoch that ends without a checkpoint
+makes the next wait longer for one, so moves can't keep a run from its end. `run.json` counts these epochs in `moves`, and not in `recoveries`; so too those that admit a host.
+
+**A slow host** (`"reason":"slow"`, with `hosts` and `why`) is *evicted* if:
+
+- its workers run less than half of the time that they want to, until that has cost the run 0.6 s. A CPU quota, busy neighbours, a stalling VM and stop signals all
+  show there, and hot LPs or a slower processor do not;
+- all copies of checkpoints to it, or all from it, take over three times as long as others of their size, at three checkpoints in a row or once by 1.5 s. That is a slow disk or network;
+- it takes over 3 s to list its disk, and commits can do without it;
+- it falls silent twice within 30 s, without restarting; or
+- it leads, and most hosts keep losing touch with it.
+
+An evicted host gets no LPs, and if it led, it hands the lead over. It keeps copies only if commits can't do without it, and otherwise prints nothing until the run
+ends. It ends like any other host, and `run.json` lists it in `relieved_hosts`. It is tried again (`"reason":"retry"`) after 30 s, and each further eviction doubles that,
+up to 16 minutes. Of hosts that answer, no more than a quarter are out at once (one, among fewer than eight), and none is evicted for starving while more than a quarter starve or are [crowded](../docs/recovery.md#busy-hosts).
+
+**Uneven load** (`"reason":"uneven"`). Hosts count their LPs' events and time them. The LPs are divided afresh, in proportion to the hosts' speeds, once the time that
+this would have saved exceeds what a move costs. Each move doubles the price of the next, three times at most. A host gets one range of LPs if the load stays where it is. If it
+wanders, as between the stages of a pipeline, every host gets a part of each phase that has been seen, and LPs that exchange many events stay together.
+A group that is too hot for one host is cut only if that gains more than the shorter lookahead costs. A router stays with its endpoints. The workers of one host share its load with no new epoch.
+In an Ethernet tree with private queues and hashed routing, the traffic may be known to stay within small sets of leaves, such as rails. Those sets are dealt to the hosts at the start, and moves try to keep them whole.
+
+**Another number of hosts** (`"reason":"resize"`, with `working` and `why`). Without `--workers`, the work goes to fewer hosts when rounds are mostly waiting, and to more when they are mostly events, by the same
+rule of price. A spare leaves its cores to a host that works on the same machine.
+
+### What `run.json` counts
+
+`wall_s` runs from the launch, or from the start of the first host that the last ones have heard of, through any
+recoveries. The counts and times cover every epoch on the hosts that worked in the last, since those started, short of the moments before each epoch's end.
+What a lost or evicted host did is missing, though `events_processed` is never less than what moves have kept. `cpu_s` also has what the last leader or its launcher has heard of idle and lost hosts, short of the workers that were lost with them. The memory is the most of any epoch, to within its last two seconds.

@@ -171,7 +171,7 @@ The check ran on four earlier builds too. No answer was wrong there either, and 
 
 ### Not covered
 
-[The list of promises](../docs/promises.md#promises-that-this-harness-does-not-test) says what the harness never tries. Of what is new in this version:
+[The list of promises](../docs/promises.md#promises-that-other-tests-check) says what the harness never tries. Of what is new in this version:
 
 - No run had more than ten hosts, or about 72 workers. So links among scores of hosts, and hundreds of workers starting at once, met no faults.
 - Checkpoints and frames were small, but for the twelve runs of `corvane-1k`. Nothing measured memory.

@@ -82,3 +82,86 @@ A million endpoints on eight hosts with one core each, in a build with less opti
 
 A round takes about 0.6 s at this size, and is work that counts. The profile is flat: its largest item is the kernel's zeroing of new pages, at 11%. So the protocol has nothing left to give,
 and the rest goes only if survivors keep their LPs in memory, under a partition that changes little.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Hosts that start
+
+`warpsim host` may be started in any order. The run begins once all hosts are there, or 5 s after the last arrival if a majority is. The rest
+join later, but no `commit` line is printed until all have been there. With `--store` or `--etcd`, that wait ends after 40 s. Hosts that find no majority go on by themselves after 30 s, if:
+
+- they can commit in a store or an etcd; or
+- the disk of one of them shows that it has taken part before: it has printed `started`, or could not start its workers under the limit on processes.
+
+Otherwise they exit with status 1 after 120 s, and say "only 1 of the 3 hosts could be reached".
+
+Every host prints the run's lines, except that only the leader prints `moving`.
+
+**Hosts that can't commit** go on all the same: those that can't read the run's authority, half of the hosts or fewer if the hosts are that authority, and those that are too few for three copies (two hosts of three, say,
+unless there is a `--store`). They take checkpoints, merge with the others when they meet, and publish the result if they get there, since it can only be the same
+one. They print no `commit` line, and say why on standard error. Without the authority they print no `resumed` or `recomputing` line either,
+since they can't know the last commit. Half of the hosts or fewer wait 10 s for more before they go on. At `--until` they wait 60 s for their commit (5 minutes, if hosts keep coming and going), and then exit with status 1.
+
+### Spares
+
+A *spare* is a member that has no work. An epoch needs the hosts that work, and the few others that keep their copies. The leader *drops* any other member that is lost, as long as the rest are enough to commit, and the epoch goes on. It says `going on without spare host N`.
+A spare that comes later is sent the plan, and records checkpoints. It prints lines, votes and has caught up once it has recorded one together with all members.
+
+### Many hosts
+
+A new leader first calls only 16 hosts, its likely rivals. While most of those that answer follow it, it calls four more for each. After the wait for a silent host it calls all.
+So several hosts may begin to lead, but they hear of each other before they have each dialled the rest.
+
+Among more than 133 hosts, the leader's heartbeats are too far apart to show a silent host quickly. So each host that the epoch needs also exchanges heartbeats with two *neighbours*.
+A host that is silent to one of those for 0.5 s, or keeps the leader waiting for that long, is probed, and is given up unless it answers within 0.5 s. That goes for the leader too.
+Any other host sleeps between the leader's heartbeats and its own, and while it waits for its turn to lead. A follower whose link to the leader is closed dials it at once, and a refusal shows that it has died.
+Every member records every commit, spares too, so a leader's work for a commit grows with their number.
+The leader sends an epoch's plan and its list of processes to 32 hosts, which pass them on.
+
+At any size, a working host is given four times as long while the work gets on, since that shows that it runs.
+
+### The roster
+
+The *roster* is the hosts file as it is now. Only the hosts that it lists have a vote, or begin to lead. A launcher may change it while they run, since it keeps the last commit itself.
+
+- Each roster has a version, which every message and every plan names. A host sends its roster to any host that has an earlier one, so guests and hosts whose logins are lost hear of a change too.
+- The leader checks an epoch's copies, racks and majority against the roster, as the epoch begins and at each change. One that falls short makes no further commit.
+- Copies go to listed hosts. Guests keep some only if the listed members span too few machines.
+- A member that can't use a plan says why, and the epoch fails.
+
+A host that is to leave ends the epoch at a checkpoint. In the next epoch it only serves its files, and it is let go when that has recorded a checkpoint, and the keeper has copied them.
+If all hosts that were started by hand are to leave, those that are still there commit once more together, and stop.
+
+### Leaving, and guests
+
+A host that is to leave *hands over*. The run prints `{"type":"moving","reason":"leave","hosts":[…]}`, takes a checkpoint, and goes on from it without that host. The host exits with status 1 once the others have
+recorded their next checkpoint, so its disk is then no longer needed. Kept checkpoints are handed over too. If it can't hand over within 60 s, it leaves all the same. A host that is still starting does so as soon as it has started.
+A launcher starts a host that has left at a signal again 8 s later, unless its line is gone. If all hosts that were started by hand get SIGTERM, they commit their work, print `preempted`, and exit. One that has yet to begin its work just leaves.
+
+At SIGHUP, hosts keep their numbers, and new lines get the next ones. A line with another rack, or another name for the same address, is the same host. From then on, commits need most of the hosts that are now listed. A new machine that is not up yet is tried until it is, but remove old lines only once enough new ones work. A file that can't be used, as when a new name has no address, is named, and changes nothing. If the file has not been written since it was last read, the signal
+means that the terminal has closed: the launcher ends, unless it runs under `nohup`, and its hosts go on. A run that began with one line must be started again to get more.
+
+A host that joins with `--join` is a *guest*. It needs the run's build, scenario and [secret](../docs/cluster.md#the-secret), and takes all other flags from the run. If it is given `--run-name`, `--store`, `--etcd`, `--until` or `--keep-checkpoints`, it joins only a run that has the same.
+It works, but has no vote and never leads. Listed hosts keep the copies of its files, so its disk is never needed.
+So commits still need most of the listed hosts, on three machines, unless there is a store or an etcd. Its number is above a million, and follows from its address and its folder. It listens on a port from 17000 to 32015,
+at the address from which it reaches `node1`. It exits with status 1 if it hears no leader for 120 s. Under a launcher it prints no `commit` or `resumed` line.
+A launcher that has the result gives its hosts 3 s more, in which they serve guests. A guest that can't get the files exits without them, and names their hosts in `result_hosts`.
+
+### Who gets the result
+
+The leader writes the result and the tables, and the first three hosts fetch them from it. More hosts do so until 8 MiB has been sent, so in a small run all
+have them, and as many more as it takes to have them on three machines in two racks. If one of those hosts has no part in the last epoch, or its copy fails, another stands in for it, and one that can't fetch the files goes on like
+[a host that came too late](#who-gets-the-result). A folder that has `result.json` always has all the other files.
+
+You may edit or remove them afterwards, and the run stays finished there. But a copy is handed on only if every byte is as it was published. Otherwise its host names the file, and another host's copy is used.
+If a launcher finds no whole copy, the files are computed again; move any changed file that it names, since that is never written over.
+
+Any other host waits until those copies are synced, since it holds the last checkpoint. It then exits with status 0 and no `result.json`. In place of `result`, its `done` line has `result_hosts`, which lists the hosts that have the
+files. It says the same if it is started again. A launcher always gets everything.
+
+At `--until`, a host writes `partial.json` only if it can read the whole checkpoint, and says so if it can't.
+
+- A host that starts after all others have finished and left can't learn of it, unless it shares their DIR or has a launcher.
+  It computes the rest alone, from the last checkpoint that is whole on its own disk, or [gives up](#hosts-that-start).

@@ -41,4 +41,8 @@ Users who tried it missed the traps, which lay at the ends of long sentences, an
 A page keeps what changes a user's decision: how to write it, what is left out, and what can mislead. Keys and defaults are only in the generated reference. Warnings had been listed twice, and a job's figures on five pages: all are now in `results.md`.
 That showed two warnings, `split_group` and `out_of_memory`, to be in neither list. It also showed two statements that were no longer true: that Ethernet has no weighted classes, and that `ugal` gets a larger window.
 
+The pages on clusters, recovery and sweeps were the last to be cut in this way, from 16,000 words to 7,000. The guide gained a table of what a run may say and what to do about it, which the old reference had spread over its corner cases.
+A table of 25 timeouts was dropped and not moved: it repeated `timeouts.rs`, whose comments are nearer to the numbers. Holding the old pages against the code showed three statements that were no longer true:
+that a stopped run must not be started again on far fewer machines, that a killed launcher must first be launched on its former machines, and that `timeouts.rs` has every wait.
+
 The cost is that no test follows the moved rules into the journal, so whoever changes one must change it there.

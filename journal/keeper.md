@@ -70,3 +70,64 @@ writes an equal one, so it may remove those that it has listed. Two such starts 
 ## Each rule by itself
 
 `scripts/weakened-rules keeper` takes each rule out in turn, and a test in [`keeper.rs`](../crates/recovery/tests/simulation/keeper.rs) fails for each.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Taking a checkpoint
+
+From time to time the workers save their state at one virtual time, and go on at once. Behind them:
+
+1. Each host syncs its checkpoint file to its own disk and two other machines', or else to `--store`.
+2. Every host of the epoch syncs the commit's record. Only the last two checkpoints are kept, and the last that is committed. Until an epoch commits, it also keeps the earlier ones that may have been committed. The others' records stay, for `warpsim verify`, but lose their lists of rows if those are long.
+3. The run's [authority](../docs/recovery.md#the-authority) takes the commit.
+4. The `commit` line is printed.
+
+`--checkpoint-every` sets the interval. By default it is 100 times what a checkpoint costs, from 0.5 s up to a minute. On several hosts it begins at 13 times, and grows to five times the run's age at the
+last checkpoint. Once those have had a failure or a move, it is 13 times, or a twentieth of the time since. The cost is measured: it is the time by which the whole run falls behind its usual pace, from the
+request for a checkpoint until all its copies are stored and recorded, and at least a quarter of that time. Until it is known, the interval is 1 s (5 s on one machine).
+
+Once the run has had failures, the interval is at most √(2 × that cost × the mean time between the last six failures). At that interval, checkpoints take
+as much time as failures undo.
+
+### The keeper of copies
+
+An epoch sends its own files straight to their three machines. All older files are the *keeper's*, which works for the leader. It compares the disks' listings with the roster as it is now,
+and has hosts fetch whatever lacks a copy. It does so at once, and again whenever a host comes or goes, or the roster changes. A transfer goes on though its epoch ends.
+
+| what must survive | where | what waits for it |
+| --- | --- | --- |
+| the checkpoint that the epoch began with, until a later one is recorded | on three listed machines in two racks | nothing |
+| the rows of tables | likewise, or in `--store` | the next commit |
+| a spare of each piece of rows in `--store` | on one host that has room | the epoch's first commit, for 20 s at most |
+| kept checkpoints, with their records and rows | on three listed machines in two racks | a host that is leaving, if it has one |
+
+Copies count only on members. One that turns out to be spare, because its host has come back, stays until its checkpoint is pruned.
+
+Each host prunes all but the last two checkpoints, the last commit's and the kept ones, also in any folder that it had under a former number. Files that were cut short go as the next epoch begins. Until an epoch commits, a host also keeps any earlier checkpoint that
+may have been committed, as far as it knows. In a store, a start prunes [only its own](#in-a-store).
+
+### Damaged files
+
+Each host reads its pieces, records and checkpoint files again and again, at up to 8 MiB or 64 files a second, and checks them against their checksums. When it starts, it reads the
+first 64 MiB of its pieces and records without a pause, and its first commit waits for that. A file that is damaged or can't be read is replaced with another member's copy.
+The leader reads the pieces and records in a `--store` at the same pace, and replaces them with the hosts' [spares](rows.md#the-rules-in-full) and records.
+
+A host whose epoch lacks the last checkpoint looks once into the other hosts' folders on its disk that nobody is using, and takes hard links to their files.
+
+A host that is sent a checkpoint's file first looks whether any of its pieces has vanished. Every 10 s it does so too, and looks for its files of the last checkpoint and of kept ones. If one is gone, a new epoch copies it again.
+
+If no member has a copy, a damaged piece or checkpoint file is removed, and counts as lost. A damaged record stays until the host has synced one that is as late, since its name may be all
+that is left of the last commit. A launcher does the same with its own records. The files in a `--store` have no other copy, and are read only when they are needed.
+
+### In a store
+
+A file of over 64 MiB goes to S3 in parts. Files are removed one at a time, and the run says so if they can't be. A `--store` or an `--etcd` with credentials in its URL is refused.
+
+Any number of runs may share a store. Each has its own part, `<the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>`; the name is [explained elsewhere](run-ids.md#names-and-etcd).
+In a folder, the first of those names ends with `-` and the user's number, and all three must be the user's own. A store that several users write in should be sticky, like `/tmp`.
+
+- A run that starts copies the latest checkpoint, up to its `--until`, that another run of the same scenario and build has there, unless it has come as far itself. It skips no time at which it is to take a checkpoint of its own. Another scenario's or build's are never loaded, whatever their folders are called.
+- Each start of a run removes only what it has written itself, and what the checkpoint that it resumed from had superseded. It removes none that `--keep-checkpoints` has kept. So **each start leaves one checkpoint behind**, or up to three if it was killed: DIR may be a clone or a copy, whose original still needs that one. A start lasts for as long as any of its hosts runs. Once the run is over, its part may be removed.
+- Before a commit is recorded, the leader and a host on another machine both look for all its files in the store. A host that has not mounted the store is left out. It does not start on an empty mount point that `/etc/fstab` or a mount unit of systemd lists. A lone host's first start takes any other for an empty store.

@@ -52,3 +52,19 @@ A run that a signal stops before its `--until` writes neither tables nor `partia
 
 The report reads the last commit from the checkpoints in the folder, and disturbs nothing. Where there are none, as when another build made them or the hosts
 have disks of their own, it shows the figures of `partial.json` without charts.
+
+### Verifying
+
+`warpsim verify DIR` checks the checkpoint files and pieces in DIR against their checksums, replays the scenario sequentially, and compares every
+recorded commit, `partial.json` with its tables, and the result with its summary and tables, or the diagnostic. The replay's tables are written in a private folder under `TMPDIR`. It exits with status 1 at the first difference,
+if DIR has neither a checkpoint nor a result to compare, and if the hosts of an unfinished run recorded commits in DIR and none of their files is there. Unless it has a `--store`, the hosts' folders in DIR must have every file of its last commit that they were given, and every file and record of the checkpoints that were kept. A launcher's copy of a checkpoint must be whole. It needs the build that made the run.
+
+A run of an hour would take days on one core. Give it `--keep-checkpoints`, and then `warpsim verify DIR --windows 32` replays 32 stretches between its checkpoints, side by side.
+They are evenly spread, and the last ends where the run does. Each must end with the checkpoint's digest, its figures, and every LP's state and pending events, or else with the result and its summary.
+`partial.json` and the tables are compared too, though the rows before the last stretch are taken from the checkpoint. A stretch that is not replayed is not checked. Each replay holds the whole model in memory, so `--jobs` limits how many run at once.
+
+### The checkpoints of a sequential run
+
+`--sequential` takes a checkpoint at SIGTERM, SIGUSR1 or Ctrl-C, and resumes from that. So can a parallel run. It commits that checkpoint in its `--store` and `--etcd` too. If those fail for 15 s or have a later commit, the work is saved with no `commit` line. A second Ctrl-C ends it at once, as does any signal after 60 s, or while it is waiting for a file.
+From DIR it loads no other checkpoint, so that its result owes nothing to the parallel engine. It saves each checkpoint for which it prints a `commit` line, and prints none below the last in DIR. If DIR remembers an authority that may have a later one, it says so and prints none at all, unless it is given `--take-over`.
+It keeps them nowhere else, so with `--until` or `--keep-checkpoints` it refuses `--store` and `--etcd`.

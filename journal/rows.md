@@ -10,7 +10,7 @@ memory, read the finished files back, and sent them whole. The main job with `re
 
 ## The design
 
-[The cluster page](../docs/cluster.md#the-rows-of-tables) describes it. The aim was to ask as little as possible of the recovery protocol.
+[The rules below](#the-rules-in-full) describe it. The aim was to ask as little as possible of the recovery protocol.
 
 - **A host writes the pieces, and not a worker.** A piece for each worker and checkpoint would be 800 files to sync and copy where there are now 100.
   And workers go in lock step, so one that stopped to sort would stop all. A worker only hands over 256 KiB at a time.
@@ -76,3 +76,20 @@ All pieces pass through the leader, whose network and disk set the pace of publi
 Random scenario 180 failed once on a heavily loaded machine: after a crash, a table had 119 rows where the run had recorded 115. Two checkpoints had come close together. A host held back the rows of
 a worker that was one checkpoint ahead of the others, but not of one that was two ahead, so the second checkpoint could take in later rows, which the resumed run wrote again. Each held batch now counts
 the checkpoints before it. A unit test in `aggregator.rs` showed that order and failed first. The count of rows at publishing had kept the wrong table from being published.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+With `output.records`, a run may produce more rows than fit in memory. So checkpoints list rows, and do not contain them.
+The older intervals of the time series go the same way, once a worker has 32 KiB of them: about a thousand. Their parts are added up while the table is written.
+
+1. Workers hand their committed rows to their host. At 32 MiB, and at each checkpoint, the host sorts and compresses them into a
+   *piece*, an immutable file that gets the same copies as a checkpoint file. With `--store`, its writer also keeps a spare in DIR, as long as eight times the size of its spares stays free. If the disks can't keep up, the workers wait.
+2. A commit lists the pieces that came before it, including those of earlier epochs. It can be loaded only if each is somewhere.
+3. [Lost copies are made again](keeper.md#the-keeper-of-copies) before the next commit. At each checkpoint, a host checks that its pieces are still on its disk, or the leader that all are in the store.
+   Without a store, each host merges its pieces of up to 256 KiB into *packs* of 256, behind the run. Many such pieces are also copied as a pack.
+4. At the end the leader fetches every piece and merges them on disk. It publishes a table only if it has as many rows as the run counted, and all that it reads back from its scratch files matches its checksums.
+   The tables go to other hosts and to the launcher in chunks.
+
+Pieces are never removed, not even the few that a failed epoch wrote after its last commit. Once the result is published, `DIR/hosts` may be removed.

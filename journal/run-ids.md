@@ -81,3 +81,81 @@ Of the older scripts for fixed bugs, `idle-connections-to-etcd` and `stranger-ta
 ## Room for machines that join and leave
 
 Under an etcd, a store or a launcher, nothing that decides a commit depends on the list of hosts, but for a restarted launcher's quorum. Under the hosts, only that list votes, so a host that joins can be a member without a vote.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Where the id is kept
+
+The leader deals with each kind through [one trait](../crates/recovery/src/authority/interface.rs).
+At its first start a run draws an id, and takes the first of [the authorities](../docs/recovery.md#the-authority) that it has. The authority keeps the id, and so does each host, in `hosts/<i>/authority.json`. A launcher keeps the same in `launcher/authority.json`.
+
+Any record in sight counts, beside the authority's: no `commit` or `resumed` line is below one in `DIR/launcher`, in any folder of `DIR/hosts` on a member's disk, or in the store.
+
+### Catching up
+
+An old disk looks like a good one, so whatever has just read its disk must *catch up* before it is trusted:
+
+- **A host started by hand** catches up by working in an epoch that has read the authority. To read it takes so many hosts that have caught up that the rest could not have committed.
+  Failing that, as at the first start and after a power cut, it takes the disks of all listed hosts. They need not be up together.
+- **A launcher that is started again** must hear most of the hosts before its first commit. If those have restarted too, it must hear half of them, and as many more as could lose their records with two disks. That is the hosts of the two machines that run the most.
+  Any majority that has recorded a commit then has three machines among those that are heard.
+- **A host that a launcher starts** catches up by being told the last commit, once that launcher has caught up itself.
+
+Any authority may also have been rolled back, or be new to the run. So **each start listens** until all listed hosts have answered, or for 40 s, before its first `commit` or `resumed` line.
+It then names those that it never heard. Work and checkpoints go on meanwhile.
+
+### When a run goes on under another authority
+
+A run whose disks remember an id must read that id's authority before it announces anything under another.
+
+| the run had | it goes on by itself if |
+| --- | --- |
+| an etcd | it still has that one, under the same `--run-name`, and the id is there |
+| a store | it still has that one, and the id is there. Under another default name, as after a move or a copy, it copies the former's checkpoint, and the two names have one last commit. A new `--run-name` makes it a new run, which only copies the checkpoint |
+| a launcher | that launcher's folder is on the new launcher's disk, or on a listed machine's. A copy, or a backup however often it is restored, may be old, so it counts only under the same hosts file, once all hosts are up. On other machines, or with no `--hosts`, it needs `--take-over` |
+| hosts started by hand | the folders of most of those hosts, or of the half that has the first line, are in the DIRs of hosts that are listed and running. If they could not have committed by themselves, all listed hosts must be up too. A copy of a host's folder does not count |
+| one machine | that machine is listed |
+
+With `--take-over`, the next commit uses the flag up, even if it only repeats the last one. A store or an etcd that is emptied while most of the hosts keep running just gets a new id.
+
+### Names, and etcd
+
+`--etcd URL,...` names the site's etcd. Each host takes its credentials from the variables that `etcdctl` uses: `ETCDCTL_CACERT`, `ETCDCTL_CERT` and `ETCDCTL_KEY`, and
+`ETCDCTL_USER` (`NAME:PASSWORD`, or the name alone with `ETCDCTL_PASSWORD`). An empty variable counts as unset. That user must be allowed to read and write under `/warpsim/`.
+If every member refuses the credentials of a host that has just started, or has a certificate that it can't trust, the host exits with status 2, and so does a sequential run. A launcher does once that has happened to most of its hosts, or to eight, before its first commit. Later refusals are waited out.
+
+The run has one small key there, `/warpsim/<the scenario's fingerprint>/<name>/<the build's hash>`, so it finds its last commit on any hosts. `warpsim run` takes the full path of DIR for the name.
+Hosts that are started by hand may each have another DIR, so their name is empty. Two starts with one name are one run. Give `--run-name NAME` to keep two runs of one scenario apart, there and in a store, or to keep the name when DIR moves. A run that has begun needs [`--take-over`](../docs/recovery.md#taking-over) to get another name in etcd.
+A run takes its ids along to each new default name, there and in a store, and names that share an id have one last commit. So **a copy of DIR is the same run** as its original, unless it is given a `--run-name`: neither starts below the other's last commit. Two that run at once heed each other only as an epoch begins.
+The key stays when the run ends. A run that starts afresh under the same name prints `recomputing`, and announces nothing until it has passed that key's commit.
+
+A run that is already at or past its `--until` takes its last commit again, by the same steps, prints that line and stops. `--sequential` likewise goes on to the last commit that DIR has a record of.
+If only the store or the site's etcd knows of a commit past `--until`, and no DIR does, that may be an earlier run's of the same name. The command is then refused with status 2, once most hosts are there.
+A guest, or a machine that comes after the launcher's first commit, is kept out if its folder is past `--until`.
+
+### Leases in full
+
+A host may be paused just before it prints, while the others commit more. So a line with a time is printed only under a *lease*, and a later commit waits for the leases of those who are not heard.
+No lease grows with the number of hosts. No two clocks are compared.
+
+| who prints | needs | for |
+| --- | --- | --- |
+| a follower that was started by hand | its leader's answer to a message of its own | 0.5 s and a round trip from sending that |
+| a leader | the answers of most hosts, or of all its members | 1 s or less; up to 6 s once timeouts have stretched |
+| … with `--etcd` | also etcd's word that its epoch is still the last | 1 s, and the time of a slow answer, once etcd has noted that the next epoch must wait as long |
+| … with `--store` | also the store's word that no later time is marked there | 1 s |
+
+A line that has not found room in the output within 0.2 s of that check is decided afresh. A commit waits until every member has printed the last, and a host that has been unable to print for 5 s skips lines.
+
+A launcher drops any line below its record. With `--store` or `--etcd`, another start of the run may overtake its hosts, so it also drops lines that have been held up for 2 s, and those of a new link until a round trip has shown that it has no backlog.
+Of two starts with one name, the one that is behind prints no commits while the other keeps ahead. Give `--run-name` to make them two runs.
+
+A line can still be late in these ways:
+
+- Its host is stopped between the last check and the write. No program can close that gap.
+- Another start has overtaken it, while a launcher or its link was held up for less than 2 s, or a follower between the end at `--until` and its last line.
+- Its launcher reads the line at `--until` late, starts the host again to confirm it, and is about as late a second time.
+- The store takes long over every answer. The lease then grows by that time, so that lines still come, and the other start's wait does not.
+- The two starts have no store or etcd in common, and the former's hosts were only paused.

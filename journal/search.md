@@ -58,3 +58,36 @@ The cause is the four runs with other seeds, which [make its bounds sound](one-t
 | side by side | 11.0, 12.8 | 17.7, 17.2 |
 
 So it is still 1.4 times slower on three cores, and the processor time of the checks remains. With eight cores or more they all fit at once, which was not timed. A quarter of the time is in the kernel, since each probe is up to five processes.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Which runs are made
+
+It is an error to vary a key that applies in none of the runs, because all the results would be equal. Under `--fidelity flow`, two runs may not differ only in keys that estimates ignore.
+It is also an error if `--skip-invalid` and `--where` leave no run. A figure that is not known meets no condition. A row whose job does not fit a GPU's memory has `out_of_memory` in its `warnings`.
+`different_algorithms` is not given if the sweep varies `algorithm`. With `--seeds`, a design is ranked by the mean of its runs. `--by` takes a column's name, and may leave out its unit.
+
+A run is recognised by its complete scenario and the build of the program, and not by the flags. SIGTERM and SIGUSR1 stop a sweep as Ctrl-C does, and a second Ctrl-C stops everything at once.
+
+`--dry-run` finds the cost of estimates by timing up to 16 of them, for 12 s at most.
+
+### Sharing a machine
+
+A run gets up to one worker for every 256 logical processes, and keeps its workers until it ends. It is expected to need twice the memory that `warpsim check` prints, plus 32 MiB for each process.
+A [tiny run](../docs/performance.md#tiny-runs) starts no workers, unless `--workers-per-run` is given.
+
+### Files and lines
+
+| file | what it holds |
+| --- | --- |
+| `summary.csv` | A row for each point, whatever its seed. It has the other varied keys, `model_version`, `seeds`, how many of them are `done`, the codes of all their `warnings`, and the mean of each number over those that measured it. With two runs or more, `NAME.ci95` is half the width of that mean's 95% interval. |
+| `ranking.json` | If the designs are ranked: the `figure`, the `designs` from the best on, the `refinement` with its `finalists` and `order_changed`, any reason for `no_winner`, and the `findings` in words. |
+| `sweep.json` | The `command`, which is `sweep` or `saturate` (they can't share a folder), the `release` of warpsim, the name of the `scenario`, the `varied` keys, the number of `seeds`, and the `runs`, each with its `folder` and its `values`. A search adds its `fidelity`, `by`, `finalists`, `refine_set`, and what it has `skipped`. |
+| `runs/0.4_ugal-5c1f09e2b7aa/` | An ordinary run's folder, with its standard error in `log.txt`. The name ends in a hash of the whole scenario and the build. |
+
+A design is on the Pareto front if no other is as good and as cheap, and better in one of the two. A finalist's `refined.estimate` and `refined.packets` are both with the `--refine-set`, and its packets are in `runs/`.
+
+With `--json` a sweep prints lines of the types `sweep`, `beginning`, `run_started`, `progress` and `run_ended`, and last a `table` with
+all the `rows`, and any `ranking` and `skipped`. Before finalists start there is a `finalists` line, and `--dry-run` prints only a `dry_run` line. Both have the runs `to_run`, and their `expected_core_s`. On several machines, `run_started` has the `host`, counting from 0 through the hosts file and then those that join. `run_challenged` names a second host for a run, `progress` counts the `machines`, and `listening` has the `address`.

@@ -48,3 +48,44 @@ A secret needs 22 characters, which is 128 bits in base64, and 16 different pair
 Stretching the key would slow every host's start for the sake of secrets that are typed, and those that warpsim makes itself have 256 random bits.
 
 The tests are in `crates/warpsim/tests/cluster/{neighbours,strangers}.rs`. The five that were added there fail with 47b31c8.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+### Names and racks
+
+Beside two named racks or more, a machine with no `rack=` may be in any of them, so it never counts as a second rack. Without racks, a file's copies go to hosts that are a third of the list apart.
+
+A machine that is listed by several of its addresses counts once, and the run says so. Hosts are on one machine if they have the same running kernel, host name and network namespace.
+Loopback addresses are the exception: each stands in for a machine of its own. `warpsim host` and the launcher look the names up, and refuse a file in which two stand for one address,
+unless all are loopback addresses, or the run has begun. In any case, a host is refused if one of another name runs at its address, unless that is a loopback address.
+A machine may come back with another address under the same name: its peers look it up again when they can't reach it.
+If the name server does not answer as a host starts again, the host waits for it for two minutes.
+
+A host listens only on the address that its name stands for. If that is a loopback address on its own machine alone, as Debian's
+`/etc/hosts` often makes it, the host says so and listens on the address from which it reaches its peers.
+
+### Which port a host takes
+
+A host takes the first free one of 16 ports from 7411 up (lines that repeat a name
+take turns), and its peers look for it on all of them. Under a launcher only the first is one of those. The other 15 lie between 12000 and 15999 and follow from the run's secret, so any number of runs keep out of each other's way. If all are held, it takes a spare one that is derived from the secret (the first few between 12000 and 15999, and then from 10000 to 32767), and tells its peers.
+
+If the port that a line names is in use, its host says so, listens on a spare one, and moves back as soon as that port is free. Meanwhile it takes part only if its peers can
+reach the spare port, so a firewall should leave 12000 to 15999 open. A second copy of the same run (one with the same scenario, hosts file and secret)
+says so and waits for the first to end, for two minutes at most.
+
+The hosts of a Slurm job, and those of `--hosts H`, begin at a random port from 17000 to 31999.
+
+### Keeping strangers out
+
+Links are TLS with certificates on both sides, derived from a secret. It is never on a command line.
+A link for events makes the same handshake, and is kept through recoveries. The workers then seal its bytes with AES-256-GCM, under keys that come from that handshake and are new in each epoch.
+The hosts of `run --hosts H` get a new secret for each launch, which is never written down. A file with a secret is made for its owner only, and refused if it is a link or another user's.
+The test of a secret's looks also refuses a few short random ones.
+
+Connections that have not yet shown the secret may hold a quarter of the files that a host may open (`ulimit -n`). Past that, the oldest is dropped.
+A host's TLS hello carries a pass that is derived from the secret and can't be replayed. Of other hellos, it answers 20 a second.
+Its port has a thread of its own for this, so a flood takes no time from those that carry heartbeats. A host whose peer's port is silent knocks again after 10 ms, and then ever more slowly.
+
+A host that finds a stranger in a peer's place says what differs, and waits for the peer as for any that is not running. The files that hosts send each other, and their launcher, can only have the names that a run publishes.

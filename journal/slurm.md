@@ -60,3 +60,16 @@ Eight runs of corvane-1k on eight workers in all, twice each, on a machine with 
 
 So a run gets more than one worker only when runs or memory are short. The limit of a worker for every 256 LPs is a guess. When the last runs of
 a sweep are long, cores go idle; they could be stopped by SIGUSR1 and resumed with more workers, which is not done.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+A host listens on a free port from 17000 to 31999. A controller that does not answer is waited for, for two minutes. A job of one node needs no `srun`.
+Pre-emption sends SIGTERM, and SIGKILL after the site's `KillWait`, which is usually 30 s.
+
+On SIGTERM or SIGUSR1 a run takes a checkpoint at once, prints its `commit` line and `{"type":"preempted","time_ps":T}`, and exits with
+status 1. T is no earlier than the progress at the signal: hosts that fail meanwhile are started again, even the one of a run without `--hosts`, and work that a move or a recovery throws away is done again.
+If that can't be committed in 60 s, or if work has not begun, it exits without (T is null). A launcher that is started again first gives its logins up to 10 s, to learn whether hosts are still at work, or 60 s if the last one left some running. The signal may go to `warpsim run`, to the hosts, or to every process
+of the job. One that reaches only a minority of the hosts makes those [hand over and leave](../docs/cluster.md#machines-that-join-and-leave), and they are started again. If all other hosts were down when it came, and stay down for 5 s, it stops the run.
+Lines that nobody reads within 60 s of such a signal are dropped. The run then says so, and exits with status 1 even if it has finished. A worker ignores both signals. All this holds outside Slurm too. A host that you have started yourself catches only SIGTERM, and `--check-handlers` no signal.

@@ -108,3 +108,20 @@ The trial ran without these mends. The first came from its record, and the other
 | A machine ran a damaged copy of a scenario's files, and **the table was wrong.** | They are checked against their hash. A run checks large ones itself. |
 | `join --out DIR` **removed finished runs** that it found there, and two machines could not share a home. | Each takes a numbered subfolder of its own. |
 | A run's last checkpoint at a stop went to its usual keepers, which may be given back with it. | It goes to the sweep, though a thousand of 9 MB then take two minutes. |
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+Runs are dealt the longest first. A machine that has joined takes, of the flags after `--`, only those that tune a run. It has `--workers` and `--total-memory` of its own.
+By default, lines of a hosts file that name one machine divide its cores and memory. A machine of `--hosts` keeps its runs in `dealt/`, under the full path of `--out`, and removes each once its files have arrived.
+
+- The 15 s of silence after which a machine is given up double each time, until it has finished a run, so that a slow machine gets on.
+- A run that has failed on all machines that answer waits up to two minutes for one that is away, or has yet to join.
+- Without `--listen`, a sweep also gives up if no machine has ever answered, after three tries of each.
+- While a sweep is stopped, machines that have joined wait for it.
+- A checkpoint is copied at each `--checkpoint-every`, if that is shorter than 30 to 40 s. An estimate has none, and begins again.
+- Where copies go to two other machines, a run falls further back only if all three are lost within seconds. Each machine listens on the first free port from 7440 to 7455.
+
+Sweeps that share a folder claim their runs by locks. Before each ends, it does the runs that another has left, and says if others still have some.
+Where [locks are not trusted](../docs/results.md#whose-a-folder-is), a sweep that is paused for over 6 s may lose a run to another. It then stops with status 1.

@@ -78,3 +78,16 @@ Mail has fallen from 19% of the dense rounds to 14%, waiting from 6% to 3%, and 
 - **Dense rounds are 88% of the run, and workers are busy for 97% of those up to the 90%.** So only less work for each packet helps. No part is large, and [the next steps](stalls-and-the-end.md) should give 2 to 3% each.
 - **Mail is a seventh of a dense round.**
 - **The tail is 0.17 s,** and saving and publishing take 0.41 s. With launch and building, that is a third of the limit before any event is counted.
+
+## The rules in full
+
+These are the rules of release 0.3.0, in more detail than the manual gives.
+
+To see what bounds a run, set `WARPSIM_TIMELINE` to a folder. Each host writes `RANK.csv` there, with a line for each round of GVT: the time of day, GVT, the
+whole run's events and bytes so far, the time that its own workers have spent on safe events, and the time for which it has only waited for other hosts. The host whose last column grows slowest is the one that the rest wait for.
+`RANK.steps` has a line for each step of its workers, which `scripts/where-time-goes --timeline FOLDER` sums up.
+Thin traffic costs about one exchange for each round, so the rounds say how well optimism does there. This counts those from 250 µs on:
+
+```sh
+awk -F, 'NR > 1 && $2 >= 250e6' timeline/0.csv | wc -l
+```

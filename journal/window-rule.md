@@ -31,7 +31,7 @@ A host used to report as soon as its safe events were done. What a straggler mad
 The second row was the wrong guess. It looks sufficient, since GVT can't pass a host's earliest export. But the tail is many chains of hops at once, and each of them needs its hop in every round.
 
 To stand in for 800 workers, we ran those eight with the rule's counts of events multiplied by 100, and with each round held up until they waited for about four fifths of the time.
-The default then took 76 rounds from 250 µs. [`WARPSIM_TIMELINE`](../docs/cluster.md) gives that count on a real cluster.
+The default then took 76 rounds from 250 µs. [`WARPSIM_TIMELINE`](where-time-goes.md#the-rules-in-full) gives that count on a real cluster.
 
 `--delay-messages` holds up each of a host's own rounds that has mail, so it made repairs look expensive: `rpc-chains` took 9.6 s with them and 5.3 s without.
 A host's only worker sends nothing to another while it repairs, so those rounds are not held. All others are, as before.
