@@ -4,20 +4,32 @@ Each entry records one design decision: the problem, the options with their meas
 proved wrong. An entry describes the code as it was then, and may name files that have since gone. For how things are
 now, see [the architecture](../docs/architecture.md).
 
+| for | see |
+| --- | --- |
+| why the simulator works as it does | [The engine](#the-engine), [Surviving failures](#surviving-failures) |
+| what made it faster, and what did not | [Speed](#speed) |
+| why the simulated network behaves as it does | [The network model](#the-network-model) |
+| warnings, sweeps, estimates and the report | [Helping the user](#helping-the-user) |
+| how it is checked, and what that found | [Testing](#testing), [Bugs](#bugs) |
+| what is no longer there | [Designs that were replaced](#designs-that-were-replaced) |
+
 Some things that the entries take for granted:
 
 - **The main job** is [`scenarios/corvane.toml`](../scenarios/corvane.toml), a dragonfly of 250,240 routers and endpoints. `corvane-1k` and
   `corvane-19k` are smaller versions of it, and `corvane-wide` and `corvane-long` larger ones. `aurora-day`, `fugaku-faults` and `llama-24k` are
   large workloads with uneven traffic, which [`scenarios/large/make.py`](../scenarios/large/make.py) writes. The other benchmarks are in [`scenarios`](../scenarios) too.
-- **Earlier versions** are named by commit. Most comparisons are with one of three: `09e5b04`, the first to run the main job on a cluster;
+- **Earlier versions** are named by commit. `75b50a6a` is release 0.1.0, and `763513f2` is 0.2.3. Older entries compare with `09e5b04`, the first to run the main job on a cluster;
   `47b31c8`, from before workers stole each other's work; and `8592cfd`, from before lanes, Ethernet and training jobs.
 - **An aim**, or a target, is a figure that we set ourselves before doing the work. Entries give it beside the result, so that a miss shows.
 - **"The rules in full"**, at the end of some entries, gives the model's or the program's exact behaviour, where the manual gives only what a user needs.
 - Runs **in turn** alternate between two versions on the same machine, so that both meet the same noise.
 - [The glossary](../docs/glossary.md) has the other terms.
 
-## The Time Warp kernel
+## The engine
 
+### Time Warp
+
+- [The life of an event, in full](life-of-an-event.md): every mechanism of the engine in turn, with links to the entries below.
 - [What we take from the field](reading.md): the papers behind the design, and the ideas that we left out.
 - [One order of events](event-order.md): a 128-bit key breaks ties in the same way on any number of workers.
 - [GVT, and the end of a run](gvt.md): reports follow the events down ordered routes, so a round takes one exchange.
@@ -26,97 +38,118 @@ Some things that the entries take for granted:
 - [What suspension saves](suspension.md): no time, but it lets a model check its invariants.
 - [A window that opens in the tail](window-rule.md): the rule for how far to run ahead, and a bound on storms of rollbacks.
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
-- [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
-- [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
-- [Why small runs had become slower](small-runs.md): a fault for each worker and page, a model with no seam, and a logarithm.
-- [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
+- [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
 
-## Speed on one machine
+### Workers and blocks
+
+- [One heap for a host's workers](shared-heap.md): how separate processes can run each other's blocks.
+- [State that is safe to move](portable-state.md): the compiler refuses state that belongs to one process.
+- [Workers that steal blocks](work-stealing.md): no round waits for one slow core.
+- [More workers than cores](seats.md): they take turns, and the work is divided for the cores.
+- [Idle cores go back](crew.md): only a crew of workers is on duty while the rest would spin.
+- [Blocks that follow the load](blocks.md): hot blocks are split, and cold ones merged, as a run goes on.
+- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
+- [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
+- [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
+
+### Memory, tables and small runs
+
+- [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
+- [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them. How they are copied was [replaced](keeper.md).
+- [A run's start and end](start-and-end.md): the main job's time outside its dense rounds, and what is still slower than in 0.1.0.
+- [Why small runs had become slower](small-runs.md): a fault for each worker and page, a model with no seam, and a logarithm.
+- [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
+
+## Speed
+
+### The main job, and routers with credits
 
 - [Where the main job's time goes](where-time-goes.md): each phase and its tail, beside the least time that the hardware could need.
 - [The first version that does the whole job](first-version.md): the figures that we started from.
-- [Narrow events](narrow-events.md): packets in 40 bytes and credits in 12, and why that alone was slower.
 - [The first work on speed](speed.md): caches, bytes and waiting, none of which helped the main job.
 - [The cost of a safe event](safe-events.md): a calendar queue against a heap and a B-tree, and the size of a block.
-- [Workers that steal blocks](work-stealing.md): no round waits for one slow core.
-- [More workers than cores](seats.md): they take turns, and the work is divided for the cores.
-- [One heap for a host's workers](shared-heap.md): how separate processes can run each other's blocks.
-- [State that is safe to move](portable-state.md): the compiler refuses state that belongs to one process.
-- [Blocks that follow the load](blocks.md): hot blocks are split, and cold ones merged, as a run goes on.
 - [Lanes, and one hop written once](lanes.md): events of one kind run together, through the model's only handler.
+- [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
+- [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
+- [Narrow events](narrow-events.md): packets in 40 bytes and credits in 12, and why that alone was slower.
 - [The engine's share of a narrow event](narrow-engine.md): buckets in step with the rounds, cheaper quanta, and a sweep that saved instructions but no time.
 - [A hop in fewer instructions](narrow-hop.md): six layouts of a credit router's hop, and why registers are what is left.
-- [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
-- [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks.
-- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
-- [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
+- [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [Fewer events, small pages and larger blocks](fewer-events.md): why no event was removed, and what paid in its place.
+- [Hops that queue, cache misses and the end of a run](hops-that-queue.md): cached loads, and why the main job is not twice as fast.
+- [Sorted mail](sorted-mail.md): one mailbox for all of a host's blocks. For packets and credits it was [replaced](paged-mail.md).
+- [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
 - [Greetings that can change nothing](greetings.md): why they are left out by time, and not by link.
 - [The main job by vectors, bits and huge pages](vectors-and-bits.md): what each gained, three designs that lost, and what stands in the way.
 - [Shorter hops, three stalls, and the end of a run](stalls-and-the-end.md): small gains on the main job, the HyperX's memory, and one codegen unit against 16.
-- [Letting the processor overlap events](overlapping-events.md): where the main job's time goes, routing ahead of the hop, and prefetching that gave nothing.
+
+### Ethernet
+
 - [A model for each kind of fabric](fabric-types.md): one design, two types of event, and one link layer.
-- [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
-- [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
-- [Keeping a block's memory together](locality.md): a turn's time goes by the pages that it touches, so each block has a zone of the heap.
-- [Hops that have a choice, or have to wait](congested-hops.md): cheaper routing and queues under congestion.
-- [Slimmer endpoints in a credit fabric](slim-endpoints.md): a quarter fewer instructions, and why the time goes by cache lines.
 - [A flat Ethernet NIC](flat-nic.md): fewer instructions for a packet at an Ethernet NIC, and timeouts on long links.
-- [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
-- [A leaf and its NICs as a group](leaf-groups.md): frames that skip the calendar, lanes by vectors, four designs for them, and why a ring is still not five times as fast.
-- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, and four loops for a ring.
-- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [The cache misses of a sprayed packet](sprayed-misses.md): where a step on 131,072 GPUs spends its time, and what fetching ahead did and did not gain.
-- [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
-- [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
-- [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
-- [Time and memory that do not grow](memory.md): a long backlog is generated again and not stored.
-- [Tiny runs](tiny-runs.md): a run of milliseconds starts no host, and a report of thousands draws a hundred.
-- [A run's start and end](start-and-end.md): the main job's time outside its dense rounds, and what is still slower than in 0.1.0.
-- [Tables larger than memory](rows.md): rows are sorted on disk, and checkpoints only list them.
-
-## Speed on many machines
-
-- [Hosts with clocks of their own](space-time.md): a training step is one causal chain, and two exact prototypes that were not built in.
-- [Events on the wire](wire.md): how events are compressed, and where a round's time goes.
-- [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
+- [Advancing a device in one call](advance.md): one rule in place of visits and sweeps, and wake-ups that nobody counts.
+- [Flat connections](flat-connections.md): timers in the NIC, a receiver that forgets by itself, and four loops for a ring.
+- [A leaf and its NICs as a group](leaf-groups.md): frames that skip the calendar, lanes by vectors, four designs for them, and why a ring is still not five times as fast.
+- [Mail in pages, and cheaper outputs](paged-mail.md): a packet is written once for its block, and why a burst's still misses its aim.
+- [Short messages](short-messages.md): connections that wait as seeds, packets that need no connection, and why instructions and not memory were the bound.
 - [A whole step on 131,072 GPUs](whole-step.md): whether it runs to its end while its host is killed.
-- [Trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
-- [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
+
+### Many machines
+
 - [How many machines](large-clusters.md): the runs on 400 and 800 cores.
+- [Events on the wire](wire.md): how events are compressed, and where a round's time goes. Its gateways were [replaced](own-sockets.md).
+- [Direct links, or relaying over a grid](relaying.md): direct links win up to about 64 hosts.
 - [Half the bytes, and spares](more-machines.md): why fewer bytes did not make clusters faster, and why some hosts are left idle.
 - [Making machines pay](machines-that-pay.md): groups are dealt out to hosts, and measured rounds decide how many hosts work.
+- [Parcels](parcels.md): packets and credits between hosts, with no dictionary and no work for relays.
 - [What a round among VMs waits for](stolen-time.md): the VMs that lose time to their neighbours, so those are the spares.
+- [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
+- [An exchange in one round](listening.md): links listen for their reports, and a long window between hosts takes one round.
+- [Hosts with clocks of their own](space-time.md): a training step is one causal chain, and two exact prototypes that were not built in.
 - [Moving work](balance.md): when a slow host or an uneven load is worth a new epoch.
 - [Partitioning by phases and traffic](partition-by-traffic.md): evening out each phase of a job, and changing little when hosts come and go.
+- [Trials on VMs](trials-on-vms.md): the main job on 800 cores, slices of the largest step, and machines that come and go.
+
+### Timings of whole versions
+
+- [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
+- [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
+- [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
 
 ## Surviving failures
 
-- [One keeper of copies](keeper.md): it compares states in place of meeting events, and a start prunes a store by a token in memory.
-- [One roster](roster.md): hosts pass the list of hosts on to each other.
-- [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
-- [Packs of pieces](packs.md): small pieces of rows share a file, so a lost disk costs an old run no more than a new one.
-- [One trait for the authorities](authority-trait.md): what was merged, and why the records on a disk and `--sequential` were not.
-- [Busy is not dead](busy-hosts.md): a host that waits for cores says so and slows down, and idle hosts sleep.
-- [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
-- [What no recovery can mend](limits-of-recovery.md)
+### Commits
+
 - [A run's id, and one authority](run-ids.md): the run's own etcd goes, and `--take-over` comes.
-- [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
-- [Workers' own sockets](own-sockets.md): no gateway, plain parcels, and links that outlive epochs.
-- [An exchange in one round](listening.md): links listen for their reports, and a long window between hosts takes one round.
-- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper checkpoints and loads, and why frames are not kept.
 - [A commit on most hosts](most-hosts.md): why two old disks can't take a commit back. The run's own etcd, which it kept, was [replaced](run-ids.md).
-- [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
-- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
-- [Tables at `--until`, and verifying by windows](partial-tables.md).
-- [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way.
-- [A study over a thousand machines](study-machines.md): machines that join, checkpoints on other machines, races at the end, and a trial on VMs.
-- [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
+- [One trait for the authorities](authority-trait.md): what was merged, and why the records on a disk and `--sequential` were not.
+- [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
+- [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
+- [What no recovery can mend](limits-of-recovery.md): faults in which no program can both keep its commits and go on by itself.
+
+### Hosts and checkpoints
+
+- [One roster](roster.md): hosts pass the list of hosts on to each other.
+- [A thousand machines that come and go](churn.md): spares, neighbours, relays, guests and handing over.
+- [Busy is not dead](busy-hosts.md): a host that waits for cores says so and slows down, and idle hosts sleep.
+- [What a loss costs](cheap-losses.md): intervals that follow failures, cheaper checkpoints and loads, and why frames are not kept.
+- [One keeper of copies](keeper.md): it compares states in place of meeting events, and a start prunes a store by a token in memory.
+- [Packs of pieces](packs.md): small pieces of rows share a file, so a lost disk costs an old run no more than a new one.
 - [Slurm, signals and sweeps](slurm.md): a signal only hurries the next checkpoint.
 - [Runs that share machines](shared-machines.md): ports, secrets, and hosts of other runs.
 
+### A run's folder
+
+- [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
+- [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
+- [Tables at `--until`, and verifying by windows](partial-tables.md): how to look at, and to check, a run that is too long to replay.
+
 ## The network model
+
+### Routers, links and routing
 
 - [How few events a packet can cost](router-events.md): a port books a packet's departure ahead, so a hop takes two events.
 - [Priority classes](priority-classes.md): a copy of every virtual channel for each, at no cost to a scenario that has none.
@@ -127,40 +160,88 @@ Some things that the entries take for granted:
 - [Switches that differ](router-overrides.md): a router's delay and buffers become part of its links' kinds.
 - [Wormhole switching](wormhole.md): an event for each flit, a fair allocator with no clock, and BookSim.
 - [Optical circuits](circuits.md): dark links as outages that routers know of.
-- [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
+- [Racks and static routes with no script](racks.md): d-mod-k on any tree, rail-only, and a part of each server.
+
+### Transports
+
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.
 - [Lasting connections](connections.md): how a frame finds its connection, a round trip for each path, and the defaults of real fabrics.
+- [Transports over credits](transports-over-credits.md): one trait for a transport, and one NIC for both fabrics.
+- [DCTCP, Swift and selective RoCE](more-transports.md): what was checked against their papers, and what was left out.
+- [HPCC, and four transports against their peers](hpcc.md): telemetry that takes no room in a frame, and why DCTCP marked too little.
+
+### Collectives and jobs
+
 - [Jobs, servers and planes](jobs.md): one executor for all jobs, and how well real machines can be predicted. Its model of training was [replaced](training.md).
-- [A training step as it is done now](training.md): schedules as lists, the cost of overlap, tokens by server, and how the bubble is found.
-- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
-- [A ring through each NIC](multi-ring.md): the default collectives among servers.
 - [Choosing as a library does](library.md): NCCL's and MPI's choices, their costs, forwarding and planes.
-- [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
+- [A ring through each NIC](multi-ring.md): the default collectives among servers.
+- [Reduction and multicast in switches](in-network.md): a protocol from hop to hop, for both fabrics.
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
+- [A training step as it is done now](training.md): schedules as lists, the cost of overlap, tokens by server, and how the bubble is found.
+- [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
+
+### Traces and other inputs
+
 - [Replaying traces](traces.md): one graph for all formats, and an account of any schedule that can't finish.
 - [A trace of 2 GB](large-traces.md): pieces, packed tables and a hash in place of the text; a proof in place of the dry run; and SimAI's and ns-3's files.
 - [Reading Chakra traces](chakra.md): every field of the schema, and one order for a group's collectives.
 - [Ties in GOAL](goal-ties.md): why the order of lines no longer matters.
-- [Fabrics that do what a user expects](fabric-defaults.md): dead links are noticed, destinations take turns, and no window or target reads the routing.
-- [Racks and static routes with no script](racks.md): d-mod-k on any tree, rail-only, and a part of each server.
-- [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
-- [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
 - [Reading files as people save them](reading-files.md): one reader of tables, routers' own numbers and names, and importers. Its guessing at units was [replaced](declared-tables.md).
 - [Readers that do not guess](declared-tables.md): units, spacing and cables are declared; gzip; a GOAL rank's nics; the delay of notices.
-- [Kinds that another crate can add](kinds.md): built-in topologies, rules and patterns use the same traits as a user's.
+
+### Defaults and accuracy
+
+- [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
+- [Fabrics that do what a user expects](fabric-defaults.md): dead links are noticed, destinations take turns, and no window or target reads the routing.
+- [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
+
+### The model's versions
+
+The version rises whenever a result changes. Each entry says which figures moved, and why.
+
+- [Version 22](version-22.md): which figures the first fixes of the network model moved, and why.
+- [Version 23](version-23.md): further fixes, and the figures that they moved.
+- [Version 24](version-24.md): the same, for graphs and Ethernet.
+- [Version 25](version-25.md): a small job no longer hides an overloaded link.
+- [Version 26](version-26.md): the order of GOAL operations, and overloads beside a job.
+- [Version 27](version-27.md): lasting connections, a ring through each NIC, and the defaults of real systems.
+- [Version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
+- [Version 29](version-29.md): Ethernet's slices and sweeps, GOAL's digests, and a trace's start.
+- [Version 30](version-30.md): the fixes of 0.2.1, and what they cost.
+- [Version 31](version-31.md): those of 0.2.2.
+- [Version 32](version-32.md): those of 0.2.3.
+- [Version 33](version-33.md): libraries of collectives, the new training step, and what independent checks found in them.
+- [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
+- [Version 35](version-35.md): fewer timers for short messages.
 
 ## Helping the user
 
-- [One comment for the editor, the reference and the error](schema.md): all three come from a key's doc comment.
+### Warnings and verdicts
+
+- [One test of overload](one-test-of-overload.md): for warnings and `saturate` alike, and a default window that leaves out no fault.
+- [One list of warnings](one-list-of-warnings.md): how a warning about the scenario reaches every result, and what `window_limited` can honestly say.
 - [Not misleading the user](not-misleading.md): ignored keys, failed runs and the progress bar.
 - [Warnings that can be trusted](warnings.md): how saturation and unsteady windows were recognised. Its detectors were [replaced](one-test-of-overload.md).
 - [A window for each run](measuring.md): steady states, warnings that name the cause, and partial results. Its detectors were [replaced](one-test-of-overload.md).
 - [Finding a network's limit](saturation.md): the growth of a backlog decides, so overloaded runs can stop early. Its detectors were [replaced](one-test-of-overload.md).
-- [One test of overload](one-test-of-overload.md): for warnings and `saturate` alike, and a default window that leaves out no fault.
+- [Signing a design off](sign-off.md): expectations, the verdict in the result, and `--overwrite`.
+
+### Studies
+
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
+- [The report](report.md): a million links on one page that opens offline.
 - [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
 - [Estimates by flows](flow-tier.md): a flow for each phase of a collective, and one rank for each team.
-- [The report](report.md): a million links on one page that opens offline.
+- [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
+- [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way. [A later design](study-machines.md) builds on it.
+- [A study over a thousand machines](study-machines.md): machines that join, checkpoints on other machines, races at the end, and a trial on VMs.
+
+### Extending, and the documents
+
+- [Kinds that another crate can add](kinds.md): built-in topologies, rules and patterns use the same traits as a user's.
+- [Crates that build side by side](crates.md): a clean build in 99 s for 391, and a user's edit in 7 s.
+- [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
+- [One comment for the editor, the reference and the error](schema.md): all three come from a key's doc comment.
 - [Documents that can't go stale](documents.md): the tests type the guides' commands, and compare what they print.
 
 ## Testing
@@ -171,29 +252,11 @@ Some things that the entries take for granted:
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
 - [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
-- [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
-- [The kept results at version 22](version-22.md): which figures the fixes moved, and why.
-- [Version 23](version-23.md): likewise.
-- [Version 24](version-24.md): likewise.
-- [The model's version 25](version-25.md): a small job no longer hides an overloaded link.
-- [The model's version 26](version-26.md): the order of GOAL operations, and overloads beside a job.
-- [The model's version 27](version-27.md): lasting connections, a ring through each NIC, and the defaults of real systems.
-- [The model's version 28](version-28.md): algorithms by an estimate of time, and Ethernet's new random numbers.
-- [The model's version 29](version-29.md): Ethernet's slices and sweeps, GOAL's digests, and a trace's start.
-- [The model's version 30](version-30.md): the kept results, and what the fixes of 0.2.1 cost.
-- [The model's version 31](version-31.md): the same for 0.2.2.
-- [The model's version 32](version-32.md): the same for 0.2.3.
-- [The model's version 33](version-33.md): the same for 0.3.0.
-- [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
-- [Version 35](version-35.md): fewer timers for short messages.
-- [Tests and scripts that 0.3.0 retired or changed](retired-tests.md).
-- [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
-- [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
-- [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
-- [Tidying](tidying.md): what trying to add a topology and to replace GVT showed; names, optional features, the engine's size and the time of the tests.
-- [Crates that build side by side](crates.md): a clean build in 99 s for 391, and a user's edit in 7 s.
+- [Tests and scripts that 0.3.0 retired or changed](retired-tests.md): each with its reason, and whether it is weaker.
 
 ## Designs that were replaced
+
+These are gone from the code. Where only a part of a design has gone, its entry is listed above, and says so in its first lines.
 
 - [How far to run ahead](window.md): five rules for the window of optimism. [A sixth](window-rule.md) replaced them.
 - [The Ethernet switch's hot path](ethernet-sweeps.md) and [visits](visits.md): one event for all of a switch's departures, and a quantum that is run LP by LP. [One call for each device](advance.md) replaced both.
@@ -210,7 +273,7 @@ Some things that the entries take for granted:
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. They are grouped by subsystem, and the oldest of a group come first.
 Some entries call each other by codes, such as L1, with which their files' names begin.
 
-### The engine
+### Time Warp and its workers
 
 - [Under `ulimit -v`, a run could not load its own checkpoint](bugs/l15-resume-fails-under-ulimit-v.md)
 - [Correct designs were halted as zero-delay loops](bugs/w1-steps-at-one-instant.md)

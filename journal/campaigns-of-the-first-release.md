@@ -35,7 +35,7 @@ On `b5d9d73` all 91 were tried again, by 256 cases, and on `43d3161` with new se
 The large runs and the project's own campaigns were not repeated. No case is aimed at [the known issues](../docs/known-issues.md). Two small changes came after `43d3161`: to putting removed files back, and to the probe of a port.
 
 The last two rows are from a new set of 52 cases. On `590f4eb` it found [a launcher that did not end](bugs/launcher-waits-for-a-host-that-cannot-die.md), and a small model whose memory grew by 11%.
-Testers who also read the source made about fifty more finds, over half of them in new fixes. On `6a25b19` [no promise broke](promises-of-the-first-release.md), and all 114 scripts of the known bugs held.
+Checks that also read the source made about fifty more finds, over half of them in new fixes. On `6a25b19` [no promise broke](promises-of-the-first-release.md), and all 114 scripts of the known bugs held.
 The main job ran with 800 workers on 100 hosts through kills, pauses, wiped disks and a power cut, and 12 hosts with tables through 100 recoveries; a first try at that ended after 56, and was made three times as long.
 Each published the sequential files. One small change to `saturate` came after that build. The project's own long campaigns were not repeated.
 
@@ -56,7 +56,7 @@ On `637214c` the same cases and script failed, and so did one with a clock at 19
 The main job held there with 800 workers on 100 hosts, and so did a run with tables through over 100 recoveries.
 
 On `30b30f2` the main job also held with 800 workers on 100 hosts, and so did 269 hosts, and a run with tables through 110 recoveries. One run and the first try at 269 hosts were starved by the harness itself, and were made again with the same seeds.
-Between those two builds, testers who read the source made some eighty finds, and about half were in new fixes. The last of them still made two, whose small mends came after `1884739`.
+Between those two builds, checks that read the source made some eighty finds, and about half were in new fixes. The last of them still made two, whose small mends came after `1884739`.
 
 The ten fuzzers ran for ten minutes each on `bea7276`, or until they failed. Two did: by [an overflow](bugs/round-trip-overflows.md) and by [forged frames](bugs/forged-frames-stop-a-worker.md). Both are fixed.
 On that build the comparisons with BookSim and the hardware gave the figures of their pages again, all 134 of Ethernet's were within tolerance, and the four kept results came out the same from `--sequential`.

@@ -80,7 +80,7 @@ Then each ran for four minutes on b2edf60, from the corpus of those earlier runs
 | `hosts` | 1,726,692 | `store` | 163,640 |
 | `link` | 76,040 | `traces` | 509,753 |
 
-## After the round of fixes
+## After the fixes
 
 Ten minutes of each found two things.
 

@@ -1,5 +1,7 @@
 # Jobs, servers and planes
 
+Its model of training has been [replaced](training.md).
+
 To ask how long a training step takes, an architect had to write an edge list and a schedule of 84,000 operations. And with no costs outside the network, collectives on real
 supercomputers were 70% off in the median. [docs/jobs.md](../docs/jobs.md) says what was built. This says why it has that shape.
 

@@ -1,5 +1,7 @@
 # A commit on most hosts, and a leader that can be blamed
 
+The run's own etcd, which this entry keeps, has been [replaced](run-ids.md).
+
 **The problem.** `8592cfd` was checked independently, with hosts in network namespaces, and broke its promises in three ways.
 
 - *One old disk took a commit back.* Any three hosts could commit, and etcd's members restarted from their disks after a power cut. Raft trusts those disks. The hosts' own

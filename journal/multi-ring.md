@@ -1,5 +1,7 @@
 # A ring through each NIC
 
+The algorithm stays, but [a library's rules](library.md) have replaced the way in which it is chosen.
+
 ## The problem
 
 The default allreduce was one ring in the order of the ranks. Among servers of eight GPUs it left each server by one NIC, so 1 GiB among 128 GPUs with NICs of 400 Gb/s had a bus

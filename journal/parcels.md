@@ -1,5 +1,7 @@
 # Parcels: narrow events between hosts
 
+[Workers' own sockets](own-sockets.md) have replaced the gateway thread, so parcels are now sorted only on a slow network.
+
 **The problem.** A link widened each packet and credit to an envelope, had the model pack it, looked its link up in a dictionary and coded it. A relay undid all that and did it again.
 The main job took 1.9 times as long with `--hosts 4` as on one host, and on 100 VMs messaging took as much processor time as events did.
 

@@ -1,10 +1,10 @@
 # How each promise stood in release 0.1.0
 
-These 91 promises were listed independently for `d49f008`, from the brief and the documents and without sight of the source. Then 50 were broken. The last column is the verdict of
+These 91 promises were listed independently for `d49f008`, from the project's requirements and its documents and without sight of the source. Then 50 were broken. The last column is the verdict of
 [an independent check](campaigns-of-the-first-release.md#the-last-check) of `1884739`, with real processes on one machine. *Held* means only that its cases found nothing.
 [Another page](../docs/promises.md) says what the project's own harness checks.
 
-## The brief, at full strength
+## The requirements, at full strength
 
 | | promise | standing |
 | --- | --- | --- |
@@ -50,7 +50,7 @@ These 91 promises were listed independently for `d49f008`, from the brief and th
 | P30 | When memory runs out, or time passes 213 days, the run fails with status 1 and can be resumed. | held in part: tried with `ulimit -v` and the end of time; no kill by the kernel for lack of memory |
 | P31 | No process outlives a run. The hosts of `--hosts H` die with their launcher. | held |
 | P32 | A launcher always gets all the files. Hosts that are started by hand leave them on the first three, or say who has them. | held |
-| P33 | It all holds with scores of hosts, with several on a machine, and over a slow network. | held in part: all hosts are on one machine, and not the brief's 1,000 |
+| P33 | It all holds with scores of hosts, with several on a machine, and over a slow network. | held in part: all hosts are on one machine, and not the 1,000 that were aimed at |
 
 ## Starting and stopping
 

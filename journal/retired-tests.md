@@ -1,8 +1,8 @@
 # Tests and scripts that 0.3.0 retired or changed
 
-A script of the customer's must go on holding. One that is only about a deleted mechanism retires, and one whose set-up a new design breaks is ported. This is the list. Those of recovery, folders, the fabric and the library were checked independently, by reading.
+Each defect that independent checks have found has a script outside this repository, which must go on holding. A script or a test that is only about a deleted mechanism retires, and one whose set-up a new design breaks is ported. This is the list. Those of recovery, folders, the fabric and the library were checked independently, by reading.
 
-## The customer's scripts
+## The scripts of defects
 
 | script | fate |
 | --- | --- |

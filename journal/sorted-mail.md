@@ -1,5 +1,7 @@
 # Sorted mail
 
+For packets and credits, [mail in pages](paged-mail.md) has replaced this design. Other events are still sorted.
+
 **The problem.** A worker had a mailbox for each block. On 32 workers a turn sends a few events each to hundreds of blocks, so
 every send missed the cache: posting a packet took about 39 ns, and a credit 30. Mail was 13 to 18% of the processor's time in the
 main job, `hyperx-hot-spots`, `torus-short-links`, `hot-groups`, `hot-spines` and `fugaku-faults`.

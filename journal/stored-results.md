@@ -1,5 +1,7 @@
 # Results that outlive their build
 
+Adding runs to an earlier release's sweep has [since gone](run-folder.md#earlier-releases).
+
 **The problem.** A build was known by a hash of the whole program. So the copies that cargo and pip made of one commit refused each other's folders, and so did a stripped copy, and the refusal advised removing the results.
 After an upgrade a sweep computed everything again and wrote over its tables. A result did not say which model had made it.
 

@@ -1,6 +1,6 @@
 # The main job by vectors, bits and huge pages
 
-**The problem.** The main job took about 7 s on 32 cores, which is [three times the limit](where-time-goes.md). The requirement was 1.12 times as fast, and the aim 1.6.
+**The problem.** The main job took about 7 s on 32 cores, which is [three times the limit](where-time-goes.md). The least that would do was 1.12 times as fast, and the aim 1.6.
 Endpoints were the largest gap to the bare program: 45 core-seconds for its 12. Hops took 41 for 28.
 
 **The result,** with others' work merged too, on 32 cores with AVX2: 6.87 to 6.08 s (medians of three), or 1.13 times as fast, and 1.17 on a new seed. In single runs the HyperX fell from 17.18 to 12.94 s, but took 25% more memory, and the PHOLDs and `corvane-1k` were slower. Neither is explained.

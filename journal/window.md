@@ -1,5 +1,7 @@
 # How far to run ahead
 
+[A sixth rule](window-rule.md) has replaced these five.
+
 **The problem.** Too little optimism makes rounds too short to pay for themselves; too much causes storms. Figures are
 from a 32-core machine with other programs running, so only the large ratios mean anything. The rule in use is in [the next entry](window-rule.md).
 

@@ -1,5 +1,7 @@
 # Events on the wire, and where a round's time goes
 
+[Workers' own sockets](own-sockets.md) have replaced its gateways, and packets and credits now travel in [parcels](parcels.md).
+
 **The problem.** The main job sends about 480 million events between hosts. As serde varints they took 25 bytes each, crossed two hops, and
 cost a branch for every byte at both ends, even between two workers of one machine, where bytes are cheap.
 

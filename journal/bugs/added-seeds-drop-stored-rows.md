@@ -1,5 +1,7 @@
 # `--seeds` dropped the rows of a sweep that an earlier release had stored without it
 
+Adding runs to an earlier release's sweep has [since gone](../run-folder.md#earlier-releases).
+
 **Found by.** An independent test of upgrades.
 
 **How it showed.** With `--seeds 2` added, every run was computed under the new model, and the stored rows were left only in `earlier-tables-*`.

@@ -1,6 +1,6 @@
 # Another run's checkpoint made a run skip those that it was to keep
 
-**How it showed.** Found by an independent tester of the operator's tools. In a store that the scenario had used, a new run with `--keep-checkpoints` went on from 240 µs and kept nothing earlier, so its what-ifs started from zero.
+**How it showed.** Found by an independent check. In a store that the scenario had used, a new run with `--keep-checkpoints` went on from 240 µs and kept nothing earlier, so its what-ifs started from zero.
 
 **Cause.** A run copied any other run's checkpoint up to its `--until`.
 

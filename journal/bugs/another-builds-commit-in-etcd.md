@@ -1,6 +1,6 @@
 # After a rebuild, a run with `--etcd` called a sound model not deterministic
 
-**How it showed.** Found by an independent tester of the operator's tools. A model was edited and rebuilt, and DIR was removed, as the refusal advised. Each try then exited with 1,
+**How it showed.** Found by an independent check. A model was edited and rebuilt, and DIR was removed, as the refusal advised. Each try then exited with 1,
 since the digest of a checkpoint differed from the one in the site's etcd.
 
 **Cause.** Folders and stores say which build wrote them. The key in etcd did not.

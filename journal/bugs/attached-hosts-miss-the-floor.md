@@ -1,6 +1,6 @@
 # A launcher that attached took back the commit of a plain run
 
-**How it showed.** Found by an independent tester of the operator's tools. Hosts outlived their launcher, and a plain `run` in its folder committed 20 ms. The next launcher attached to them, and printed commits from 1.4 ms on.
+**How it showed.** Found by an independent check. Hosts outlived their launcher, and a plain `run` in its folder committed 20 ms. The next launcher attached to them, and printed commits from 1.4 ms on.
 
 **Cause.** The records in `DIR/hosts` were a floor only for the hosts that the launcher started, and not for the launcher itself.
 

@@ -1,6 +1,6 @@
 # A Chakra file with no metadata lost its first node
 
-**How it showed.** Found by an independent tester. A trace whose files lacked their first record ran without its allreduce, with status 0 and no warning.
+**How it showed.** Found by an independent check. A trace whose files lacked their first record ran without its allreduce, with status 0 and no warning.
 
 **Cause.** Protobuf leaves out an id of 0, and skips fields that it does not know. So node 0 could be read as metadata.
 

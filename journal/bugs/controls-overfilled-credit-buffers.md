@@ -1,5 +1,7 @@
 # Among credit routers, `nscc` and `rccc` did not spare a flood's victim
 
+Its rule for waypoints has been [replaced](../fabric-defaults.md).
+
 **Found by** [the comparison of controls](../transports-over-credits.md). With buffers of 64 KiB the victim took 339 and 546 µs, and needs 172.
 
 **Cause.** `nscc` aimed for a queue that was larger than the buffer. Under `rccc` the first windows' queue, which Ethernet trims away, drained at 1% of the link's rate.

@@ -5,7 +5,7 @@
 **Cause.** Each flow has its 100 retries before it is given up, and sends its whole window at each. Those packets and their answers are over 80% of the events. The oracle allows for that only in a crowd of thousands.
 
 **What failed.** A flow that had had no answer to 8 retries was made to keep only its oldest packet in flight. That cut the scenario's events from 1,309,268 to 493,650, though thousands of flows still passed a million.
-An independent tester found that it changed the results of flows that were not cut off. After an outage on links that lose 10% of packets, `roce` gave up 44 of 768 messages where it had given up 3, since one packet and its one answer both had to survive.
+An independent check found that it changed the results of flows that were not cut off. After an outage on links that lose 10% of packets, `roce` gave up 44 of 768 messages where it had given up 3, since one packet and its one answer both had to survive.
 It also acted with no fault at all, in large incasts without trimming: one run with short timeouts delivered none of 255 messages where it had delivered 5, and times moved by up to 11%.
 
 The rule was undone, since the old bug costs only events. It can't be narrowed: all that a flow sees is silence, which is the same for a cut, heavy loss and a full queue. Nor does the list of faults tell, since packets that go nowhere still load the links before the cut, and so delay other flows.

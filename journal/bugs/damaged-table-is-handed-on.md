@@ -1,6 +1,6 @@
 # A host handed on a damaged or missing table
 
-**How it showed.** Found by an independent tester of the operator's tools. The hosts finished while their launcher was away, and one host's table or summary was then damaged or removed.
+**How it showed.** Found by an independent check. The hosts finished while their launcher was away, and one host's table or summary was then damaged or removed.
 The launcher took that host's files, though two others had sound ones, and exited with 0.
 
 **Cause.** Only the verdict was checked. Whatever was in `tables/` was sent beside it, with no checksum.
@@ -9,7 +9,7 @@ The launcher took that host's files, though two others had sound ones, and exite
 A launched host whose copy fails says so and goes on as if it had none, so another's is used, or the files are computed again. One that was started by hand says so, and is done: the change may be its user's.
 A table that was left by a crash is replaced, since its receipt covers only its end.
 
-The fix caused a bug, which an independent tester found. A host that woke in a shared folder, where the run had finished and a file had been edited, saw no result. It computed the run again, and then failed or wrote over files.
+The fix caused a bug, which an independent check found. A host that woke in a shared folder, where the run had finished and a file had been edited, saw no result. It computed the run again, and then failed or wrote over files.
 So did the others if the user moved a table just as the leader published. Now a host that was started by hand says so and is done whenever it sees that: while it is idle, and before and after it publishes (`leave_if_over`).
 And a follower that has the files already counts as a keeper only once all their bytes are checked.
 

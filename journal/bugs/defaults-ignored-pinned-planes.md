@@ -1,5 +1,7 @@
 # Default algorithms ignored that a flow keeps to one plane
 
+[A library's rules](../library.md) have replaced the estimates that chose default algorithms.
+
 **Found by** an independent test of the collectives. 0.2.0 had it too.
 
 **How it showed.** With 8 planes under `minimal` routing, an allreduce of 16 MiB among 32 ranks took 5,378 µs by default and 2,093 by `direct`. The default ring used an eighth of each NIC.

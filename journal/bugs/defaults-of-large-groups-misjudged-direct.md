@@ -1,5 +1,7 @@
 # Defaults of large groups misjudged `direct`
 
+[A library's rules](../library.md) have replaced the estimates that chose default algorithms.
+
 **Found by** a comparison of defaults with named algorithms on 1,369 random trees of 136 to 256 ranks, and on 3,000 of up to 32 endpoints.
 
 **How it showed.** Six defaults of the large groups took over 1.5 times as long as `direct`, such as a reduce-scatter of 167 B on a 4:1 taper. Others took `direct`, with 32 times the messages, where it was slower.

@@ -1,5 +1,7 @@
 # The default gather, scatter, broadcast or reduce was up to 2.6 times slower than a named one
 
+[A library's rules](../library.md) have replaced the estimates that chose default algorithms.
+
 **Found by** the law that a default is within 1.5 times of the best algorithm, on random trees of up to 128 ranks. It broke for 32 of the first thousand seeds.
 
 **Cause.** The estimate took every rank to send in every step, and multiplied a message's time by the taper and by the ranks on an endpoint.

@@ -1,5 +1,7 @@
 # Default algorithms went by formulas that could be several times out
 
+[A library's rules](../library.md) have replaced the estimates that chose default algorithms.
+
 **Found by** the law that a default takes at most 1.5 times the best algorithm, which four seeds of a thousand broke, and by independent tests of the collectives.
 
 | the default | took | test |

@@ -1,6 +1,6 @@
 # An empty trace passed `check` with no warning
 
-**How it showed.** Found by an independent tester of the clients. A file that had been cut to nothing was a valid scenario.
+**How it showed.** Found by an independent check. A file that had been cut to nothing was a valid scenario.
 
 **Cause.** All of its operations finish, so there was nothing to warn of.
 

@@ -1,5 +1,7 @@
 # etcd's members grew with every commit
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** On three hosts, each member went from 9 to about 30 MiB in a run's first minute, and seemed to level off. It did not: a lone member that was given 60,000 writes went from 6 to 78 MiB (P88).
 
 **Cause.** Go lets a heap double with garbage. And etcd holds its last 100,000 writes in memory, each about 1 KiB with its share of garbage. `--snapshot-count` lowers that only to 5,000.

@@ -1,5 +1,7 @@
 # An etcd that was left running took back the commits of a later hosts file
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** In the simulation. Four of nine hosts, started by hand, were paused with three of etcd's five members. The other five were started again with the site's etcd,
 and committed. Then the four woke, and two of the five, which had missed the last commits, were started as at first. They printed 140 ps after 15.19 ns.
 

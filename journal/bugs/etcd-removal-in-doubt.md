@@ -1,5 +1,7 @@
 # A removal from etcd whose answer was lost could block all later replacements
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** Found by reading, while [silent members](silent-etcd-member.md) were dealt with. The simulation's etcd was more lenient here than the real client, and so hid it.
 
 **Cause.** A change of members failed if it named a voter that etcd did not list. So if one member had been removed without the leader's knowing, and another failed and was due first, that one's removal failed for ever.

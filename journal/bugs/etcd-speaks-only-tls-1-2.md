@@ -1,5 +1,7 @@
 # With many releases of etcd, no run on several hosts committed
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** With etcd 3.5.1 on the `PATH`, a run said for ever that etcd did not answer. Its members logged `tls: protocol version not supported`. `d49f008` worked with it.
 
 **Cause.** Since [a host holds etcd's ports](s3-strangers-hold-ports.md), it ends their TLS itself, and it took only version 1.3. Many releases of etcd 3.4 and 3.5 offer at most 1.2.

@@ -1,6 +1,6 @@
 # One firewalled rack kept a sound majority from doing any work
 
-**How it showed.** Found by an independent tester of the core. Eight of 24 hosts dropped incoming connections. An epoch failed every 24 s, and nothing was committed in 272 s.
+**How it showed.** Found by an independent check. Eight of 24 hosts dropped incoming connections. An epoch failed every 24 s, and nothing was committed in 272 s.
 
 **Cause.** Each failed epoch showed one sick host, and its quarantine of 40 s ran out before the others were found. Likewise, five crashes on several sick hosts ended the run.
 

@@ -1,5 +1,7 @@
 # Following a path slowed short transfers, retransmissions and the simulator
 
+Its first window has been [replaced](../fabric-defaults.md).
+
 **Found by** independent tests of [the fix that made connections follow their paths](windows-missed-detours.md), which caused all three.
 
 | how it showed | cause | fix | test |

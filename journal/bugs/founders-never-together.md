@@ -1,5 +1,7 @@
 # Hosts that were never up together founded no etcd
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** Seed 203803 of `no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones`. Three of seven hosts, started by hand, kept restarting.
 They had three of etcd's five members, so it was lost, and the four sound hosts never committed again.
 

@@ -1,6 +1,6 @@
 # A launch in a new folder answered `--until` with a removed run's later time
 
-**How it showed.** Found by an independent tester of the operator's tools. On machines that share no disk, DIR was removed only at the launcher. `--until 50us` then gave the figures of the removed run's 200 µs, with status 0.
+**How it showed.** Found by an independent check. On machines that share no disk, DIR was removed only at the launcher. `--until 50us` then gave the figures of the removed run's 200 µs, with status 0.
 
 **Cause.** Any host's record counted as this run's.
 

@@ -1,6 +1,6 @@
 # GOAL operations did not start in the documented order
 
-**How it showed.** An independent tester found two cases. A computation took the cpu ahead of a send that another operation made ready in the same picosecond, so that swapping two lines halved the running time.
+**How it showed.** An independent check found two cases. A computation took the cpu ahead of a send that another operation made ready in the same picosecond, so that swapping two lines halved the running time.
 And 99 sends that had waited for their nic started while a computation held their cpu, so that a schedule took 500 µs where it needs 985.
 
 **Cause.** Computations went last only among what one event had made ready. A send passed through its cpu's queue once, and then waited only for its nic.

@@ -1,6 +1,6 @@
 # A run changed the files that a copy of hard links shared with it
 
-**How it showed.** Found by an independent tester. A launch in a `cp -al` copy emptied the original's `launcher/seal`. The original then counted as a copy, and could not commit while one machine of six was down.
+**How it showed.** Found by an independent check. A launch in a `cp -al` copy emptied the original's `launcher/seal`. The original then counted as a copy, and could not commit while one machine of six was down.
 Hosts' logs grew in both folders, a sequential run wrote in both locks, and a run in one folder kept every run out of the other.
 
 **Cause.** A seal that had been replaced was emptied, so that [no backup of hard links could bring it back](old-copy-of-a-launchers-folder.md). The other files were opened for writing as they were.

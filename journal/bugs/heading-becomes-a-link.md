@@ -1,6 +1,6 @@
 # An edge list's heading `router1,router2` became a link
 
-**How it showed.** Found by an independent tester of the clients. A star of three links ran with four, and no warning.
+**How it showed.** Found by an independent check. A star of three links ran with four, and no warning.
 
 **Cause.** A line was a heading only if neither field could be read as a router.
 

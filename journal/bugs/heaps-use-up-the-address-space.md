@@ -1,6 +1,6 @@
 # A heap for each thread used up `ulimit -v`
 
-**How it showed.** Found by an independent tester of the fix that has `explain` watch its handlers. On 32 cores, `explain` of a tiny run ran out of memory under limits of up to 2 GB. So did `--sequential`, as it had before.
+**How it showed.** Found by an independent check of the fix that has `explain` watch its handlers. On 32 cores, `explain` of a tiny run ran out of memory under limits of up to 2 GB. So did `--sequential`, as it had before.
 
 **Cause.** Those commands give each thread a heap, so that a watchdog can report a handler that overflows its stack inside the allocator. Each heap sets 64 MiB of addresses aside.
 

@@ -1,6 +1,6 @@
 # A host that was started by hand kept the `partial.json` of an earlier `--until`
 
-**How it showed.** Found by an independent tester of the operator's tools, by reading. After a later `--until`, it exited with 0 beside the old figures.
+**How it showed.** Found by an independent check, by reading. After a later `--until`, it exited with 0 beside the old figures.
 
 **Cause.** Only some hosts write the file, and not the same ones each time. The others left it alone.
 

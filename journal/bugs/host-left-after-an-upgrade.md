@@ -1,6 +1,6 @@
 # After an upgrade, a host whose connection had dropped could not be stopped
 
-**How it showed.** Found by an independent tester of the operator's tools. A new build was installed under a launched run, one connection dropped, and the launcher got SIGTERM. That host went on, and the launcher did not name it.
+**How it showed.** Found by an independent check. A new build was installed under a launched run, one connection dropped, and the launcher got SIGTERM. That host went on, and the launcher did not name it.
 
 **Cause.** The command that attaches to a host compared `job.json` with its own build, and so never tried.
 

@@ -1,6 +1,6 @@
 # Hosts whose names end in a dot never committed
 
-**How it showed.** Found by an independent tester of the fix for floods at etcd's ports. With names such as `n2.example.org.` or `rack1.07`, the hosts worked, but said for ever that etcd's certificate was not valid.
+**How it showed.** Found by an independent check of the fix for floods at etcd's ports. With names such as `n2.example.org.` or `rack1.07`, the hosts worked, but said for ever that etcd's certificate was not valid.
 
 **Cause.** A connection to etcd's relay checked the certificate against the machine's name, and TLS libraries do not take every name that a resolver does.
 

@@ -1,6 +1,6 @@
 # A host that sat out, and whose disk then hung, kept the run from ending
 
-**How it showed.** Found by an independent tester of the core. One of five hosts was relieved for being slow. Later its disk hung. The other four finished the work, and the leader waited to collect the rows for as long as that lasted.
+**How it showed.** Found by an independent check. One of five hosts was relieved for being slow. Later its disk hung. The other four finished the work, and the leader waited to collect the rows for as long as that lasted.
 
 **Cause.** Such a host still holds files, and was asked first. A request for a file had no deadline, since a sick member ends the epoch. But it is no member.
 

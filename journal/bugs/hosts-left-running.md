@@ -21,13 +21,13 @@ A first try waited at every change of leader, and failed `promptness`. With the 
 A launched leader at first shortened its timeouts at a commit that it had yet to print, and failed a seed of `unrest`.
 The windows that are left are listed with the leases.
 
-**Checked independently.** A tester of this fix found that lines kept their order in 31 runs with two starts, and that the fix had made five things worse.
+**Checked independently.** That found that lines kept their order in 31 runs with two starts, and that the fix had made five things worse.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A restarted run never committed in a bucket that refuses deletes, and four unnamed runs in one store all stopped committing. | Any earlier mark of another start renewed the wait for its lease. | A mark below the leader's own last one can't have got a lease, and is not waited for. | `a_former_starts_mark_that_cannot_be_removed_is_waited_for_only_once`, `marks_that_keep_coming_from_behind_hold_no_commit_up` |
 | An unnamed run was refused half way. | It began again for a mark below its `--until`, and then met a record past that. | It looks at the records first. | `stores::a_run_with_no_name_stops_at_its_own_until_though_anothers_record_is_past_that` |
 | With a slow store and a slow site etcd, nothing was committed. | Each lease ran out while the other was asked for. | With both, the store's lasts until it is renewed. | `the_leases_of_a_slow_store_and_a_slow_etcd_meet` |
-| A run began again every 5 s. A tester of the operator's tools found this too. | A mark that had no record behind it did not raise the next epoch's floor. | Now it does. | `a_later_mark_with_no_record_is_computed_again_in_one_epoch_or_refused` |
+| A run began again every 5 s. An independent check found this too. | A mark that had no record behind it did not raise the next epoch's floor. | Now it does. | `a_later_mark_with_no_record_is_computed_again_in_one_epoch_or_refused` |
 
 In a store that refuses deletes the marks pile up, as its checkpoints do. An unnamed run can still be refused if the other passes its `--until` during the view change itself, as at any recovery.

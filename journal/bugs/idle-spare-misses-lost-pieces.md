@@ -1,6 +1,6 @@
 # An idle spare never noticed that its pieces of rows had vanished
 
-**How it showed.** Found by an independent tester of the core, by reading. One host of four worked, two kept its copies, and the older pieces of the fourth were removed. They had two copies until some other event began an epoch.
+**How it showed.** Found by an independent check, by reading. One host of four worked, two kept its copies, and the older pieces of the fourth were removed. They had two copies until some other event began an epoch.
 
 **Cause.** A host looked for its pieces only when it was sent a checkpoint's file, and such a spare is sent none.
 

@@ -1,6 +1,6 @@
 # No parallel run worked if its parent ignored SIGCHLD
 
-**How it showed.** Found by an independent tester of the operator's tools. Every start of workers failed with "No child processes".
+**How it showed.** Found by an independent check. Every start of workers failed with "No child processes".
 
 **Cause.** That setting is inherited, and has the kernel reap all children.
 

@@ -1,6 +1,6 @@
 # A kept checkpoint had no record in the store
 
-**How it showed.** Found by an independent tester of the operator's tools. The leader was killed once only a follower had recorded a checkpoint. The run resumed from it, but what-ifs passed it over.
+**How it showed.** Found by an independent check. The leader was killed once only a follower had recorded a checkpoint. The run resumed from it, but what-ifs passed it over.
 
 **Cause.** Only the leader writes the store's record, and the next one did so only if its own disk lacked it too.
 

@@ -1,6 +1,6 @@
 # A launcher that was stopped, or that attached, printed commits below a later start's
 
-**How it showed.** Found by an independent tester of [the store's lease](hosts-left-running.md). A launcher was stopped as by Ctrl-Z, the run was started again elsewhere with the same `--store` or `--etcd`, and the launcher was continued.
+**How it showed.** Found by an independent check of [the store's lease](hosts-left-running.md). A launcher was stopped as by Ctrl-Z, the run was started again elsewhere with the same `--store` or `--etcd`, and the launcher was continued.
 It printed 16 to 23 lower `commit` lines. One that attached to former hosts printed one.
 
 **Cause.** A leader's lease ends where it hands its line to the launcher. The lines then waited in a queue, or were kept for the next launcher.
@@ -19,13 +19,13 @@ The lines were at first dropped for a flat 2 s, so a launcher that was stopped f
 **Lines that piled up in a stalled link** were printed too, six of them in a trial. With those flags a host now sends its clock with each message, which is new in the protocol, and the launcher drops lines while they come 2 s later than usual (`launch/link_lag.rs`).
 Test: `stores::a_launcher_whose_link_has_stalled_prints_no_old_lines`. If a host's clock stands with its machine, that costs the lines of the next 5 s.
 
-**A fix that failed.** At first a lag had to fall away or stay steady, so after one stall a link whose lag kept changing never brought a `commit` line again. An independent tester found that.
-Lines are now dropped for 5 s at most after each stall: `messages_are_not_old_for_good_on_a_link_whose_lag_keeps_changing`. The tester's case then brought 20 `commit` lines in 20 s, and a stop within a second.
+**A fix that failed.** At first a lag had to fall away or stay steady, so after one stall a link whose lag kept changing never brought a `commit` line again. An independent check found that.
+Lines are now dropped for 5 s at most after each stall: `messages_are_not_old_for_good_on_a_link_whose_lag_keeps_changing`. The check's case then brought 20 `commit` lines in 20 s, and a stop within a second.
 
 **Still open.** A link that stalls before its first line looks like a slow login, and has no usual lag yet: `a_link_that_stalls_before_its_first_line_brings_no_late_commits` is expected to fail.
 To drop lines after every slow login would cost sound runs their `resumed` line. Shorter stalls, and the other [narrow windows](../../docs/recovery.md#late-lines), are left too.
 
-A link that stalled for over 2 s again and again never counted as caught up, as an independent tester found. Only a stall of over 5 s now begins the wait afresh: `messages_are_not_old_for_good_on_a_link_that_keeps_stalling`.
+A link that stalled for over 2 s again and again never counted as caught up, as an independent check found. Only a stall of over 5 s now begins the wait afresh: `messages_are_not_old_for_good_on_a_link_that_keeps_stalling`.
 
 **A launcher that was always slow never ended at `--until`,** since it started its hosts again for each late last line. It now believes the second, if that is at most 2 s later than the first was.
 Tests: `last_files::a_launcher_ends_at_until_though_…`, which was expected to fail, and `a_late_ending_is_believed_only_…`. The cost is that this line can be late, if another start passes it during the second delay.

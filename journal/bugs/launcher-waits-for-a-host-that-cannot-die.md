@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Checked independently.** After one host that could not die, paused ones were named too, since each was killed only in its turn. Now all are killed first. The same wait kept a launcher from exiting after `done`, which a tester of the core found.
+**Checked independently.** After one host that could not die, paused ones were named too, since each was killed only in its turn. Now all are killed first. The same wait kept a launcher from exiting after `done`, which an independent check found.

@@ -1,6 +1,6 @@
 # An old copy of a launcher's folder stood in for its hosts if it lacked its secret
 
-**How it showed.** Found by an independent tester of the operator's tools. A backup of `DIR/launcher` without its `secret` was put back beside one former host's folder. A plain run there announced commits below the last.
+**How it showed.** Found by an independent check. A backup of `DIR/launcher` without its `secret` was put back beside one former host's folder. A plain run there announced commits below the last.
 
 **Cause.** The secret is part of the name by which [a copy is told from the original](old-copy-of-a-launchers-folder.md). A folder with no name was not known to be another, and so was taken for the same.
 

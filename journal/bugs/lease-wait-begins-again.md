@@ -1,6 +1,6 @@
 # With a host away, workers that kept being killed stopped all commits
 
-**How it showed.** Found by an independent tester. Of five hosts that were started by hand, one was off, and a worker was killed every 0.4 s. Checkpoints were taken and recorded,
+**How it showed.** Found by an independent check. Of five hosts that were started by hand, one was off, and a worker was killed every 0.4 s. Checkpoints were taken and recorded,
 but no `commit` line came in 30 s. With all five hosts there, or under a launcher, there were 16 to 19.
 
 **Cause.** An epoch that lacks a host makes no commit until that host's lease to print has run out, which takes 0.7 s, or 1.7 s with the site's etcd. Each epoch began that wait again.

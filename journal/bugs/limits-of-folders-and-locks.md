@@ -1,5 +1,7 @@
 # What remains wrong with folders, locks and secrets
 
+[One owner of a run's folder](../run-folder.md) has replaced part of this.
+
 These come from the project's own records. Each was reproduced. Those that are not fixed are expected failures in `folders/known_limits.rs`.
 
 ## A launch in a copy of hard links stopped the original's hosts (fixed)

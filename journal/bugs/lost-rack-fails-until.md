@@ -1,6 +1,6 @@
 # With `--store`, the loss of a rack left `--until` without `partial.json`
 
-**How it showed.** Found by an independent tester of the core. Nine hosts were listed in turn over three racks, one rack was down, and the launcher had not mounted the store. The run committed `--until`, and then exited with 1.
+**How it showed.** Found by an independent check. Nine hosts were listed in turn over three racks, one rack was down, and the launcher had not mounted the store. The run committed `--until`, and then exited with 1.
 
 **Cause.** The three hosts that send the launcher a part were chosen by their lines in the hosts file, whether they were up or not.
 

@@ -1,6 +1,6 @@
 # A machine that came back at another address was never reached again
 
-**How it showed.** Found by an independent tester. One of three machines rebooted and got another IP address under the same name. The run printed no `commit` line again. Of five, it never got work again.
+**How it showed.** Found by an independent check. One of three machines rebooted and got another IP address under the same name. The run printed no `commit` line again. Of five, it never got work again.
 
 **Cause.** A host looked each peer's name up once.
 

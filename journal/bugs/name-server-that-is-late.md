@@ -1,6 +1,6 @@
 # A name server that was late after a power cut ended the run as bad input
 
-**How it showed.** Found by an independent tester. The machines were back 10 s before their name server. Each host, and a new launcher, exited at once with status 2.
+**How it showed.** Found by an independent check. The machines were back 10 s before their name server. Each host, and a new launcher, exited at once with status 2.
 
 **Cause.** Every failure to look up a host's own name counted as bad input.
 
@@ -11,6 +11,6 @@ A new run is still refused at once, since a misspelt name gives the same error o
 
 **Cost.** On such a network, a name that is misspelt in a resumed run's hosts file is reported at once, but ends its host only after two minutes.
 
-**What that missed.** Found by an independent tester. Where a machine's own name is a loopback address, as on Debian, a host that could look no peer up listened on that address for good. That now counts as a failure
+**What that missed.** Found by an independent check. Where a machine's own name is a loopback address, as on Debian, a host that could look no peer up listened on that address for good. That now counts as a failure
 to look up its own name: `such_a_name_is_not_settled_while_no_peer_can_be_looked_up`.
-Another tester found that this also refused a lone survivor whose peers' names were gone. It now holds only while the name server does not answer: `a_hosts_own_name_is_settled_if_its_peers_names_are_gone`.
+Another check found that this also refused a lone survivor whose peers' names were gone. It now holds only while the name server does not answer: `a_hosts_own_name_is_settled_if_its_peers_names_are_gone`.

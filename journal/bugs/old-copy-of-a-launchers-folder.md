@@ -8,7 +8,7 @@ and two new ones. It announced 143 µs after 301 µs, though the five machines t
 **Fix.** The folder's name also depends on its *seal* (`cluster/src/seal.rs`), a file that is made anew with each commit and says when it and the folder were made. No copy keeps those times. So a copy is a new folder,
 and L2's rules apply. Its record is still a floor. The hosts' secret depends on that name, or a launcher could attach to hosts that credit its record to the original.
 
-**A fix that failed.** The first went by the time at which the secret last changed. An independent tester of it found that `rsync` puts a backup back without touching that file, so the commit still went back;
+**A fix that failed.** The first went by the time at which the secret last changed. An independent check of it found that `rsync` puts a backup back without touching that file, so the commit still went back;
 and that `touch`, `chgrp -R` or a backup of hard links made a sound folder count as a copy, which stopped commits while a machine was dead.
 
 **Test.** `floors::an_old_copy_of_a_launchers_folder_does_not_stand_in_for_its_hosts`, in the cluster suite, and the two in `seal.rs`.

@@ -1,6 +1,6 @@
 # A bandwidth that a graph overrides could be varied without effect
 
-**How it showed.** Found by an independent tester. A sweep of `links.bandwidth` over a graph whose file gives every link's bandwidth had three equal runs, and no word of why.
+**How it showed.** Found by an independent check. A sweep of `links.bandwidth` over a graph whose file gives every link's bandwidth had three equal runs, and no word of why.
 
 **Cause.** The key can't be left out, so it was never reported as ignored.
 

@@ -1,6 +1,6 @@
 # A launcher said that nothing was saved, just after its commit at `--until`
 
-**How it showed.** Found by an independent tester of the operator's tools, by reading. A signal while it waited for the parts of `partial.json` gave `preempted` with null.
+**How it showed.** Found by an independent check, by reading. A signal while it waited for the parts of `partial.json` gave `preempted` with null.
 
 **Cause.** The signal cut the wait short, the file could not be made, and a run that fails as it stops prints null.
 

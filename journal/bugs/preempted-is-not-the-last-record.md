@@ -1,6 +1,6 @@
 # A run that was stopped recorded checkpoints far past the one that it named
 
-**How it showed.** Found by an independent tester of the operator's tools. A run with a store got SIGTERM just after it had resumed, and printed `preempted` at 132 µs. It then resumed from 3,050 µs, and so overshot an `--until` of 232 µs.
+**How it showed.** Found by an independent check. A run with a store got SIGTERM just after it had resumed, and printed `preempted` at 132 µs. It then resumed from 3,050 µs, and so overshot an `--until` of 232 µs.
 
 **Cause.** A run that is stopping takes checkpoints without a pause. It went on with that for the 1.7 s for which its line was held back.
 

@@ -1,6 +1,6 @@
 # Python read other files than the program, through a link
 
-**How it showed.** Found by an independent tester. If a scenario's file was a symbolic link, `warpsim run` read the trace beside the link, and Python the one beside its target. Both succeeded.
+**How it showed.** Found by an independent check. If a scenario's file was a symbolic link, `warpsim run` read the trace beside the link, and Python the one beside its target. Both succeeded.
 
 **Cause.** `Scenario.load` resolved the whole path.
 

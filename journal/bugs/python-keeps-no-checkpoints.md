@@ -1,6 +1,6 @@
 # Python's `keep_checkpoints` kept nothing after a plain call
 
-**How it showed.** Found by an independent tester of the clients. The call found the finished run in its default folder, and a what-if from it started from zero.
+**How it showed.** Found by an independent check. The call found the finished run in its default folder, and a what-if from it started from zero.
 
 **Cause.** The flag was no part of the default folder's name.
 

@@ -1,6 +1,6 @@
 # Python's `run` refused its own folder once a trace had been edited
 
-**How it showed.** Found by an independent tester of the clients. With no `out`, it raised `BadInput`: the folder held the run of another scenario.
+**How it showed.** Found by an independent check. With no `out`, it raised `BadInput`: the folder held the run of another scenario.
 
 **Cause.** The folder's name is a hash of the scenario's file, but not of the files that it names. Only the program knows those.
 

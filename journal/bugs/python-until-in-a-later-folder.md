@@ -1,6 +1,6 @@
 # Python's `until` gave later figures in silence, if its `out` was past that time
 
-**How it showed.** Found by an independent tester of the clients. `run(design, out, until="50us")` returned the figures of 200 µs, or of the end.
+**How it showed.** Found by an independent check. `run(design, out, until="50us")` returned the figures of 200 µs, or of the end.
 
 **Cause.** A run that is past `--until` prints its last commit, and the package did not look at the time.
 

@@ -1,6 +1,6 @@
 # The report drew two designs as one curve
 
-**How it showed.** Found by an independent tester of the clients. Of two designs in a sweep, one had `router.ecn = {}`. The report said that only the load differed.
+**How it showed.** Found by an independent check. Of two designs in a sweep, one had `router.ecn = {}`. The report said that only the load differed.
 
 **Cause.** An empty table has no values, so it left nothing in the list of settings. A refusal to resume named no difference either.
 

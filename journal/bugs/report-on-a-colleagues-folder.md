@@ -1,6 +1,6 @@
 # A report on a colleague's folder failed
 
-**How it showed.** Found by an independent tester. Under the default `umask`, `warpsim report` on another user's run ended with "Permission denied", although the guide allows it.
+**How it showed.** Found by an independent check. Under the default `umask`, `warpsim report` on another user's run ended with "Permission denied", although the guide allows it.
 
 **Cause.** The page could only go into the first run's folder.
 

@@ -19,14 +19,14 @@ One run needs about 22, so under 22 and 23 one or two left with status 1, in fiv
 **Cost.** Runs that meet lose 12 to 20 s, and a run that gives way builds its model again. Its `cpu_s` leaves out the children that it had before.
 How many threads a start takes varies by about four, so that close to the limit the outcome varies too. Hosts started by hand that wait for their peers are not refused anything, and so don't give way.
 
-**Checked independently.** A tester of this fix found three breaks, which are mended:
+**Checked independently.** That found three breaks, which are mended:
 
 - One short host of three gave way just before its peers would have gone on without it, and so missed the result. A launcher also took another machine's shortage for its own.
   A host with peers now waits 30 to 60 s, and counts afresh once it has been relieved: `a_host_whose_peers_go_on_without_it_stays_with_them`. A launcher of a hosts file heeds only its own refusals, which has no test.
 - The folder's lock was lost at `exec`, so a second run got in. Locks now stay open: `and_its_folder`.
 - Separate sweeps waited for ever, since each started the run that had left again. Now the sweep leaves: `of_sweeps_that_leave_no_room_for_any_run_one_leaves`.
 
-The first test replaced an expected failure that looked at the runs after 40 s. The tester judged it stricter on results, but looser on time: it had no bound, and now has one of 120 s.
+The first test replaced an expected failure that looked at the runs after 40 s. The check judged it stricter on results, but looser on time: it had no bound, and now has one of 120 s.
 With the old set-up all of 12 trials finished, in 12 to 48 s at a load of several hundred, so 40 s is not a time that this fix always keeps.
 
 **Checked independently.** Those mends held. Three more things came of that test, and are mended without tests of their own: a host could still panic for want of the thread that runs its etcd member (5 to 8 of 45 hosts);

@@ -1,6 +1,6 @@
 # `saturate` missed an overload of a few flows
 
-**How it showed.** Found by an independent tester of the clients and connectors. Among 128 endpoints it said 0.59 where three share
+**How it showed.** Found by an independent check. Among 128 endpoints it said 0.59 where three share
 a link, if an RPC client ran anywhere or the transport was RoCE without PFC; 0.71 where a window holds two flows to 0.25; and 11% too much under `rccc`.
 
 **Cause.** The backlog may gain a random walk for every source, which hides a few flows. Those were left to the warning `saturated`,

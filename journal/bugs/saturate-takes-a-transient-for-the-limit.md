@@ -1,6 +1,6 @@
 # `saturate` took a transient for the limit
 
-**How it showed.** Found by an independent tester of the clients and connectors. A handshake of 20 µs, which costs no throughput, lowered the answer
+**How it showed.** Found by an independent check. A handshake of 20 µs, which costs no throughput, lowered the answer
 from 0.99 to 0.25. Beside a second stream of load 0.5 that ended in mid-run it was 0.68, and with a link that is repaired it went by `--messages`.
 
 **Cause.** The least length of a run left out the time that messages spend in hosts. And a load was judged while other traffic and faults came and went.
@@ -21,7 +21,7 @@ an overloaded second stream. That stream is now overloaded only beside a heavy f
 Such a search is now refused (`a_search_in_which_another_job_ends_is_refused`). A job that is over before the stream is judged, or that outlasts every run, is still allowed.
 
 **A fix that failed.** A load that was carried while a job ended too soon was run again with more `iterations` or `requests`, as streams are made to last. A brief job was waited for, and a run left room for 64 iterations.
-An independent tester found answers that were far more wrong than before, so all of that was undone:
+An independent check found answers that were far more wrong than before, so all of that was undone:
 
 - A job that was over before the stream began was repeated too, which gave 0.044 for 0.96. Test: `a_job_that_is_over_before_the_stream_starts_does_not_lower_the_limit`.
 - The senders of a broadcast, reduce, gather or scatter wait for nothing, so more iterations made one burst as long as the run, and no load was carried.

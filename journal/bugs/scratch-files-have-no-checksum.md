@@ -1,6 +1,6 @@
 # A flipped bit in a scratch file gave a wrong table
 
-**How it showed.** Found by an independent tester of the operator's tools. One bit was flipped in the sorter's scratch file, in a parallel run and in a sequential one. The table had wrong cells, and the run exited with 0.
+**How it showed.** Found by an independent check. One bit was flipped in the sorter's scratch file, in a parallel run and in a sequential one. The table had wrong cells, and the run exited with 0.
 
 **Cause.** A piece's checksum was dropped once it had been fetched. The blocks and chunks in the scratch files had none.
 

@@ -1,6 +1,6 @@
 # `--sequential` took `--store` and `--etcd`, and used neither
 
-**How it showed.** Found by an independent tester of the operator's tools. A sequential run with both flags printed a commit at 900 µs. DIR was lost, and the parallel run resumed from 300 µs.
+**How it showed.** Found by an independent check. A sequential run with both flags printed a commit at 900 µs. DIR was lost, and the parallel run resumed from 300 µs.
 
 **Cause.** A sequential run saves its checkpoints in DIR, and never looked at either flag.
 

@@ -1,6 +1,6 @@
 # A sequential run took a cluster's commit back
 
-**How it showed.** Found by an independent tester of the operator's tools. One of five machines went down at 147 µs, and the others committed 178 µs. On that machine, `--sequential --until 157us` printed a `commit` line.
+**How it showed.** Found by an independent check. One of five machines went down at 147 µs, and the others committed 178 µs. On that machine, `--sequential --until 157us` printed a `commit` line.
 
 **Cause.** It took its floor from the records in DIR, and never asked whether the run had had other machines.
 

@@ -1,6 +1,6 @@
 # The last process of a shared sweep left runs undone, with status 0
 
-**How it showed.** Found by an independent tester. One of two processes was killed early. The other did its own runs and exited with status 0, although the table had an `unfinished` row and the means lacked a seed.
+**How it showed.** Found by an independent check. One of two processes was killed early. The other did its own runs and exited with status 0, although the table had an `unfinished` row and the means lacked a seed.
 
 **Cause.** A run that another process had claimed was never looked at again.
 

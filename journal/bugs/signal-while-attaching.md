@@ -1,6 +1,6 @@
 # A signal to a launcher that was still logging in stopped working hosts with no checkpoint
 
-**How it showed.** Found by an independent tester of the operator's tools. Hosts had outlived their launcher. The next one got SIGTERM during its logins, printed `preempted` with null, and stopped them.
+**How it showed.** Found by an independent check. Hosts had outlived their launcher. The next one got SIGTERM during its logins, printed `preempted` with null, and stopped them.
 
 **Cause.** It took a run that it had not heard from for one that had not begun.
 

@@ -1,6 +1,6 @@
 # Signals did nothing while nobody read a run's output
 
-**How it showed.** Found by an independent tester of the operator's tools. With a full pipe on standard output, SIGTERM brought no checkpoint and no exit.
+**How it showed.** Found by an independent check. With a full pipe on standard output, SIGTERM brought no checkpoint and no exit.
 
 **Cause.** The thread that prints is the one that follows signals.
 
@@ -10,7 +10,7 @@
 
 **Cost.** Each line to a pipe or a terminal takes two more system calls. A reader that stays away for those 60 s loses the last lines.
 
-**Checked independently.** A tester found these gaps.
+**Checked independently.** That found these gaps.
 
 - A commit that had piled up before the signal was taken for the one to stop at, so `preempted` named one that was 14 s old. What has piled up is now read first, for 2 s at most, and its progress counts.
   Tests: `a_commit_that_piled_up_before_the_signal_is_not_the_one_to_stop_at`, and `a_launcher_reads_what_has_piled_up_before_it_asks_for_a_last_checkpoint`.

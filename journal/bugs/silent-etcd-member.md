@@ -1,6 +1,8 @@
 # An etcd member that was firewalled or paused was never replaced
 
-**How it showed.** Found by an independent tester of the core. On nine hosts in three racks, one member of the run's own etcd fell silent while its host worked on. A minute later it was still a voter.
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
+**How it showed.** Found by an independent check. On nine hosts in three racks, one member of the run's own etcd fell silent while its host worked on. A minute later it was still a voter.
 Then another rack lost power, and six hosts made no commit again. A learner on such a host was never promoted or dropped either, which held up every later replacement.
 
 **Cause.** A member counted as sound as long as its process existed. Nobody asked it anything.
@@ -14,7 +16,7 @@ doubles the next learner's time. Hosts, machines and racks where no member has f
 **Cost.** Up to five small reads a second, on connections that stay open. While members move, etcd has one voter more for a moment, where it had one fewer. A new leader forgets which hosts have failed.
 A firewalled host that would be a better place is tried again as a learner, in the end every 11 to 27 minutes. A second loss within about 15 s of a member's falling silent can still cost the quorum, and a learner that needs over 640 s is never promoted.
 
-**A bug that this fix caused.** Found by an independent tester of the fix. A rack that was paused for 20 s, or that refused only incoming connections and so still voted, lost its voters to the other two racks (2/2/1 became 3/2/0).
+**A bug that this fix caused.** Found by an independent check of the fix. A rack that was paused for 20 s, or that refused only incoming connections and so still voted, lost its voters to the other two racks (2/2/1 became 3/2/0).
 The loss of the rack with three then stopped commits for good. A silent voter was removed whatever its place, and its rack was then avoided.
 Now it stays until a successor has been promoted, and only a host that leaves the spread over machines and racks no worse can be that successor. Of six voters, the one leaves whose absence gives the best spread.
 It still leaves first if every host is a voter, or if etcd has removed a voter whose removal went unanswered: without that exception no successor could join, as `a_removal_whose_answer_is_lost_does_not_hold_up_the_next` showed.
@@ -25,7 +27,7 @@ The tests are `a_rack_or_machine_that_is_all_silent_keeps_a_voter` and `commits_
 Where every host is a voter, one that refuses only incoming connections is still removed, and etcd is a voter short until its successor catches up.
 
 **Checked independently, and open.** One firewalled voter was replaced in 18 s, and commits then outlived two machines. But a voter that really does not vote is now kept if no fit successor can join, as in a rack that is firewalled
-both ways. The loss of two more voters then stops commits, as it did before either fix. The second fix had changed the test of that case to one that the tester judged weaker, so its old demand is back, as an expected failure:
+both ways. The loss of two more voters then stops commits, as it did before either fix. The second fix had changed the test of that case to one that the check judged weaker, so its old demand is back, as an expected failure:
 `a_firewalled_rack_costs_no_voter_and_gets_members_again_when_it_is_mended`. The fix was kept, since what it mends takes two faults and this takes three.
 
 **A member that hangs.** The independent check paused the member on the only host of a third rack, and the loss of another rack then stopped commits. No spare host was fit to succeed it, so it was kept in case it still voted.

@@ -1,5 +1,7 @@
 # An etcd that was slow to start never started
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** On a very busy machine two runs ended with status 1 at `--until`, after a minute in which their etcd members had no sockets. Why those were so slow is not known.
 An `etcd` that slept for 45 s before it started gave the same ending, and without `--until` there was never a commit.
 

@@ -1,6 +1,6 @@
 # A run on a slow S3 never committed
 
-**How it showed.** Found by an independent tester of the clients. With a checkpoint of 38 MB and a bucket that took 1.1 MB/s, each upload was dropped after 30 s and sent again, for ever.
+**How it showed.** Found by an independent check. With a checkpoint of 38 MB and a bucket that took 1.1 MB/s, each upload was dropped after 30 s and sent again, for ever.
 
 **Cause.** S3's client gives a whole request 30 s. The run's own deadline for a file, which doubles, could not stretch that.
 

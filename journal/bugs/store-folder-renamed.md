@@ -1,6 +1,6 @@
 # A folder that was renamed in a store gave a wrong result
 
-**How it showed.** Found by an independent tester of the operator's tools. Another user, who had made a scenario's folder in a shared store, gave it the name of another scenario's. A run of that one resumed from its user's checkpoint of the first, and published a wrong result with status 0.
+**How it showed.** Found by an independent check. Another user, who had made a scenario's folder in a shared store, gave it the name of another scenario's. A run of that one resumed from its user's checkpoint of the first, and published a wrong result with status 0.
 
 **Cause.** Only its path said which scenario and build a checkpoint was of.
 

@@ -1,5 +1,7 @@
 # A sweep lost an earlier release's rows once it had gained runs
 
+Adding runs to an earlier release's sweep has [since gone](../run-folder.md#earlier-releases).
+
 **Found by.** An independent test of sweeps.
 
 **How it showed.** A sweep of 0.2.0 was given one more seed. A narrower command then dropped stored rows with status 0, and the wider one computed them again under the new model.

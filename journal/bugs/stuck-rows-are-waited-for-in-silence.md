@@ -1,6 +1,6 @@
 # A copy of rows that was stuck was waited for in silence
 
-**How it showed.** Found by an independent tester. The path to a spare dropped large packets. The run made no commit and said nothing for 32 to 42 s, until the copy timed out (P28).
+**How it showed.** Found by an independent check. The path to a spare dropped large packets. The run made no commit and said nothing for 32 to 42 s, until the copy timed out (P28).
 
 **Cause.** The leader names the hosts that it waits for only once it has begun to store a checkpoint, and the rows before that are stored first. Nor did anything time the replacing of lost copies.
 

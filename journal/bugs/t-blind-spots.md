@@ -7,7 +7,7 @@ changed the hosts file, shared a store or failed a call. And a launcher's hosts 
 are counted by machine. Every run owes commits after its faults, and is too long to creep to its end instead. No earlier plan has changed.
 The recovery simulation has calls that fail and another run's checkpoints (`surroundings.rs`), and 300 epochs with the run's own etcd.
 
-**Test.** Each family, on the build from before this round's fixes:
+**Test.** Each family, on the build from before the fixes:
 
 | family | runs that fail on d49f008 | what they show |
 | --- | --- | --- |

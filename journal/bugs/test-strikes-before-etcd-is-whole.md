@@ -1,5 +1,7 @@
 # Two tests lost a host for good before etcd had replaced a member
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** Found by the project's own tests. On a loaded machine, `a_host_that_dies_is_started_again` now and then got no commit after its last fault. The run said that a new etcd "takes the disks of 4 hosts".
 
 **Cause.** The test was wrong. Four hosts have three voters. It killed a voter's host, waited for a commit, and then paused another's for good. A commit needs only two voters,

@@ -1,6 +1,6 @@
 # Three leads that needed no change to the program
 
-Independent testers raised these.
+Independent checks raised these.
 
 - **`result_hosts` can name a host whose disk has since been lost.** It says where the files were synced when the run ended, and a host that is started again is documented
   to say the same. A finished run is not watched. There are three keepers at least, so one of those named has the files after any two lost disks.

@@ -1,14 +1,14 @@
 # A store that was not mounted stood in for the former machines
 
-**How it showed.** Found by an independent tester of the operator's tools. One machine of five went down, and the others went on with their `--store`. It came back without the mount, and the run
+**How it showed.** Found by an independent check. One machine of five went down, and the others went on with their `--store`. It came back without the mount, and the run
 was started on it alone, with the same store and name. It announced commits below the last, though no disk had been lost.
 
 **Cause.** The same store has a record of every commit, so the former machines are not waited for. But a store was known only by its path, and a missing folder is made anew.
 
 **Fix.** At each start, a host notes its machine and its hosts file in the store. A store stands in only for a hosts file of which two machines have left such notes, or its only one.
 
-**Fixes that failed.** At first one note was enough, and an independent tester had a machine leave it in its bare mount point. Then the note came with the first record, which stalled a run that had made none,
-and the exception for a disk with no record let another tester take a commit back.
+**Fixes that failed.** At first one note was enough, and an independent check had a machine leave it in its bare mount point. Then the note came with the first record, which stalled a run that had made none,
+and the exception for a disk with no record let another check take a commit back.
 
 **Test.** `floors::a_store_that_is_not_mounted_does_not_stand_in_for_the_former_machines_until_it_is`, and `a_mounted_store_stands_in_for_machines_that_recorded_nothing_in_it`.
 

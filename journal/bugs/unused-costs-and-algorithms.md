@@ -1,6 +1,6 @@
 # Host costs and algorithms that did nothing were accepted in silence
 
-**How it showed.** Found by an independent tester of the clients. A sweep of a dense training job over `ring,bruck,pairwise,direct` gave four equal rows and no warning. So did one of `host.flops`, `host.reduce_rate` or `host.copy_rate` with no job.
+**How it showed.** Found by an independent check. A sweep of a dense training job over `ring,bruck,pairwise,direct` gave four equal rows and no warning. So did one of `host.flops`, `host.reduce_rate` or `host.copy_rate` with no job.
 
 **Cause.** A collective fell back to its default without a word, and nothing checked `[host]` against the traffic.
 

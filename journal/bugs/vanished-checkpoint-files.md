@@ -1,6 +1,6 @@
 # Checkpoint files that vanished under a running host were not copied again
 
-**How it showed.** Found by an independent tester of the core. One machine's checkpoint files were removed while its host ran. The last commit had two copies until the next checkpoint, so the loss of two more disks made the run compute it again.
+**How it showed.** Found by an independent check. One machine's checkpoint files were removed while its host ran. The last commit had two copies until the next checkpoint, so the loss of two more disks made the run compute it again.
 
 **Cause.** Hosts looked only for lost pieces of rows, and read only those checkpoint files that they could list.
 

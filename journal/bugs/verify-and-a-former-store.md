@@ -1,6 +1,6 @@
 # `verify` passed lost checkpoints if the run had once had a store
 
-**How it showed.** Found by an independent tester of the operator's tools. A run went on from three hosts with a store to one without, and lost all its checkpoint files. `verify` exited with 0.
+**How it showed.** Found by an independent check. A run went on from three hosts with a store to one without, and lost all its checkpoint files. `verify` exited with 0.
 
 **Cause.** Any host's note that it uses a store excused them, however old, and a sequential run left that note.
 

@@ -1,6 +1,6 @@
 # `verify` objected to a sound run that went on meanwhile
 
-**How it showed.** Found by an independent tester of the operator's tools. The run was taken to a later `--until` during the replay, and `verify` said that `partial.json` differed.
+**How it showed.** Found by an independent check. The run was taken to a later `--until` during the replay, and `verify` said that `partial.json` differed.
 
 **Cause.** It read the file's time before the replay, and its text afterwards.
 

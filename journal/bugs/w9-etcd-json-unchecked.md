@@ -1,5 +1,7 @@
 # W9: a flipped bit in `etcd.json` was believed
 
+A run no longer has an etcd of its own: [a run's id](../run-ids.md) has replaced that design.
+
 **How it showed.** After one flipped bit, `--until 200us` exited with status 0 at 500 µs. After another, nothing was ever
 committed.
 
