@@ -11,7 +11,7 @@ mod deadlock;
 pub mod event_estimate;
 pub mod inventory;
 mod late_faults;
-mod losses;
+pub mod losses;
 pub mod means;
 pub mod observation;
 pub mod occupancy;

@@ -8,22 +8,27 @@ use warpsim_net_topology::layout::placement::Node;
 
 use crate::totals::Totals;
 
-/// What lost the packets that were dropped by the run's `end`, as part of a sentence. Of the outages it names the longest.
-pub fn cause(end: Time, network: &Network) -> String {
+/// The longest of the outages that meet a stretch of time, as part of a sentence.
+pub fn longest_outage([from, end]: [Time; 2], network: &Network) -> Option<String> {
     let faults = network.faults.outages().map(|it| (it, "down"));
     let outages = faults.chain(network.circuits.darkness().map(|it| (it, "dark"))).flat_map(
         |((lp, port, outages), how)| {
-            let past = outages.iter().filter(move |it| it.start <= end);
+            let past = outages.iter().filter(move |it| it.start <= end && it.end >= from);
             past.map(move |it| (it.end.min(end) - it.start, network.placement.node(lp), (lp, port), it, how))
         },
     );
     let longest = outages.max_by_key(|&(length, node, ..)| (length, matches!(node, Node::Endpoint(_))));
-    let outage = longest.and_then(|(_, node, (lp, port), &Range { start, end }, how)| {
+    longest.and_then(|(_, node, (lp, port), &Range { start, end }, how)| {
         let far = network.placement.node(network.placement.far_end(lp, port, &*network.topology)?);
         let [one, other] = [node.min(far), node.max(far)].map(|node| network.placement.name(node));
         let until = if end == Time::MAX { "on".to_owned() } else { format!("to {end}") };
         Some(format!("the link between {one} and {other} was {how} from {start} {until}"))
-    });
+    })
+}
+
+/// What lost the packets that were dropped by the run's `end`, as part of a sentence.
+pub fn cause(end: Time, network: &Network) -> String {
+    let outage = longest_outage([Time::ZERO, end], network);
     let lossy =
         (network.loss() > 0.0).then(|| "links lose packets, by `links.loss` or bit errors".to_owned());
     match Vec::from_iter(outage.into_iter().chain(lossy)) {

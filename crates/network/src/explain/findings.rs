@@ -6,6 +6,7 @@ use serde::Serialize;
 use warpsim_model::Time;
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_base::link::Tier;
+use warpsim_net_figures::losses::longest_outage;
 use warpsim_net_topology::layout::placement::Node;
 
 use super::crossing::Wiring;
@@ -54,6 +55,9 @@ pub struct Cause {
     pub to_ps: u64,
     /// Of a link that was down: those from its first loss to its last.
     pub outages: Vec<Outage>,
+    /// Of a dead end: the longest outage of any link in that time, in words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub meanwhile: Option<String>,
     /// The entry with the largest of the `shares`.
     traffic: Option<u16>,
     pub shares: Vec<Share>,
@@ -201,6 +205,9 @@ impl Tracer<'_> {
             from_ps: account.worst.from.0,
             to_ps: account.worst.to.0,
             outages: self.outages(root),
+            meanwhile: (root.reason == Reason::NoPath)
+                .then(|| longest_outage([account.worst.from, account.worst.to], self.network))
+                .flatten(),
             traffic: shares.first().map(|largest| largest.traffic),
             shares,
             delay_ps: account.delay,

@@ -62,6 +62,7 @@ impl Display for Cause {
             writeln!(f, "     down     {}", Vec::from_iter(shown.chain(more)).join(", "))?;
             writeln!(f, "     losses   the first at {from}, the last at {to}")?;
         }
+        self.meanwhile.iter().try_for_each(|outage| writeln!(f, "     while    {outage}"))?;
         let shares = self.shares.iter().map(|it| format!("{} ({:.0}%)", it.name, 100.0 * it.share));
         writeln!(f, "     traffic  {}", Vec::from_iter(shares).join(", "))?;
         let (messages, percent) = (counted(self.messages, "message"), 100.0 * self.delay_share);

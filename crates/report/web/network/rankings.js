@@ -24,7 +24,7 @@ function causesSection({ explanation }) {
   if (!explanation?.causes?.length) return null;
   const describe = (cause) => [
     cause.link,
-    cause.reason,
+    cause.meanwhile ? `${cause.reason}, while ${cause.meanwhile}` : cause.reason,
     describeWhen(cause),
     cause.shares.map(({ name, share }) => `${name} (${percent(share)})`).join(", "),
     count(cause.messages),

@@ -53,6 +53,8 @@ pub(super) struct HostFlags {
 
     /// Deal the runs out to machines that `warpsim join` at this port. They need the text in WARPSIM_SECRET, or else
     /// this ~/.warpsim/secret
+    // It lets machines that take no login work for the sweep. It is off by default because it opens a port: turn it on for
+    // a cloud, or machines that come and go. See journal/study-machines.md.
     #[arg(long, value_name = "[ADDRESS:]PORT", value_parser = address_to_listen_on, help_heading = "Cluster")]
     pub listen: Option<SocketAddr>,
 

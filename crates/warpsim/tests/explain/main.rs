@@ -64,6 +64,23 @@ fn a_cable_that_replays_packets_is_blamed_for_corrupting_them() {
 }
 
 #[test]
+fn a_dead_end_names_the_link_that_was_down_at_that_time() {
+    let run = run("topology = { kind = 'mesh', dimensions = [3], endpoints_per_router = 2 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '50ns', local = '100ns' } }
+        router = { delay = '200ns', buffer = '64KiB' }
+        routing = { kind = 'minimal' }
+        traffic = [{ kind = 'uniform', start = '100us', duration = '40us', size = '4KiB', load = 0.2 }]
+        faults = [
+            { kind = 'link-down', routers = [1, 2], at = '1us', repair_at = '90us' },
+            { kind = 'link-down', routers = [0, 1], at = '110us', repair_at = '130us' },
+        ]");
+    let cause = &explain(&run, "")["causes"][0];
+    let outage = "the link between router 0 and router 1 was down from 110us to 130us";
+    assert_eq!((&cause["reason"], &cause["meanwhile"]), (&"a dead end".into(), &outage.into()));
+    assert!(String::from_utf8_lossy(&try_to_explain(&run, "").stdout).contains(outage));
+}
+
+#[test]
 fn a_replay_from_a_kept_checkpoint_explains_only_what_came_after_it() {
     let run = example("failing-link", "--workers 2 --keep-checkpoints --checkpoint-at 5us,10us");
     let (whole, part) = (explain(&run, ""), explain(&run, "--since 5us"));
