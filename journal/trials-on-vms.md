@@ -116,3 +116,12 @@ It did not do that cleanly: it held noisy VMs, of which the run set eight or nin
 - **One VM that begins to lose time.** In each of the new build's three worst runs, of 9.05, 12.08 and 11.10 s, one working VM lost 21, 29 and 34% of its time during the run, and no work was moved off it. Spares are chosen by what a VM has lost before the run. More hosts meet such a VM more often.
 - **Spares under `--workers 800`.** Both builds set 13 to 20 VMs aside for stolen time, so 800 workers had 640 to 696 cores. Yet the mean VM lost only about 1% during those runs.
 - **Direct links** cut the bytes with 800 workers from 8.7 to 5.1 GB, but raised the time in messaging from about 195 to 270 s. The new build was not run with relays, so what the links gain by themselves is not known.
+
+## The main job, on half as many hosts
+
+**The question.** The forecast again charges in full for each peer, so the default takes about 24 of 100 eight-core VMs, and not 49. Is that quicker, when the run picks those 24 by itself?
+And is the main job then 1.3 times as fast as in 0.2.3, by default and with `--workers 800`?
+
+The last trial can't say, since its 25 VMs were picked by hand for being quiet, and its runs on them had no spares to wait for.
+
+**Where.** 100 eight-core VMs, for nine minutes at most. Five settings run five times each, in turn, and their order changes from turn to turn.
