@@ -45,7 +45,52 @@ The digests of the three that were cut short were not compared. Two hosts were s
 
 **Where.** 250 two-core VMs in ten racks, and six more that join, for twelve minutes at most.
 
-**This trial was not run.**
+**The answer.** It gives one result. After the loss of a rack, the next commit comes in 5 to 8 s. But with a host lost every 4 s, this run all but stands still until the losses end.
+
+The build was `403ada30`, with one constant changed in the program's file: guests listened from port 1100 up, since these VMs are to use no port above 16383, and no flag chooses a guest's.
+The VMs were held for 14 minutes with their start, two more than planned, which is 118 core-hours. That includes a rehearsal of two minutes on nine one-core VMs.
+The hosts met before each run, and none reached its limit of 420 s. These are all the runs, in their order. Times run from launch to the exit of the last host.
+
+| | wall, s | hosts that worked, at first | rounds | recoveries | moves | GB sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| no fault, `--workers 500` | 73.1 | 224 | 712 | 0 | 2 | 74 |
+| the faults, as power cuts | 179.9 | 217 | 959 | 13 | 9 | 240 |
+| no fault, `--workers 500` | 71.3 | 216 | 650 | 0 | 1 | 62 |
+| no fault, default flags | 60.7 | 178 | 657 | 0 | 1 | 64 |
+| the faults, with the VMs destroyed | 190.0 | 213 | 818 | 9 | 5 | 130 |
+
+The runs with faults had `--workers 500`. With that flag, 26 to 37 VMs began as spares, for the time that they lost to others. After a power cut a VM refuses connections, and its host was not started again. A destroyed VM is silent.
+Either way 37 of the 250 hosts were lost for good.
+
+**What was checked.** All five runs published the same `result.json` and `summary.txt`, byte for byte. Every host that was left, the six guests too, printed the same digest and exited with status 0.
+Of 22,043 `commit` lines, none came after a later commit on any host, and nor did a `resumed` line. Those of one virtual time all agreed, also at the seven times at which several runs had committed. The rack that was cut off announced nothing, and no committed work was computed again.
+So the runs without faults are the oracle: `corvane-wide` was not run sequentially. The logs of the destroyed VMs went with them.
+
+**How long commits stopped.** A fault's time is when its VMs' beacons ceased, of which another VM heard ten a second. Each cell has the power cuts' figure, and then that of the run with destroyed VMs, in seconds.
+
+| fault | at | until work resumed | until the next commit | between the commits around it |
+| --- | --- | --- | --- | --- |
+| the leader's rack of 25 is lost | 13; 12 | 3.0; 5.2 | 5.0; 8.0 | 9.1; 12.0 |
+| another rack is cut off for 10.5 s | 26; 25 | 4.2; 3.9 | 6.2; 7.0 | 7.1; 12.4 |
+| it comes back, and gets work again | 37; 36 | 10.1; 7.0, while the others go on | | 3.0; 3.6 |
+| six guests join | 48; 41 | work does not stop | | as usual |
+| twelve hosts are lost, 4 s apart | 61 to 105; 61 to 106 | 1.5 to 3.5; 3.5 or more | one commit in all that time; none | 28.9 and 20.7; 61.8 |
+| the last of those | 105; 106 | 2.6; 13.4 | 4.9; 15.7 | |
+
+Without faults, commits were up to 20 s apart, by choice. The guests followed the run 4 s after their start. They were spares at first, since enough hosts had work, and got theirs when hosts were next lost.
+
+**Why a loss every 4 s stops this run.** Every loss sends all hosts back to the last checkpoint. Even when the loss is seen at once, work resumes only after 1.5 to 3.5 s, and the epoch's first commit takes 2 s more.
+So nearly every epoch ended before it. In those 44 s the run with power cuts gained 0.5 billion events, which is about a second's work. Eight hosts on one machine [keep half of their speed](cheap-losses.md) with a loss every 5 s, and so they say little of 250.
+
+**A silent loss is found ever later.** Each epoch that ends with no commit makes the run more patient, in case its alarms are false, and it can't tell that they were not. A destroyed host was given up after 2.0 to 4.5 s at first, and the last after 12 s.
+Three dead hosts were reported as `slow`, since their disks did not answer or the like, and so were counted as moves. This was not changed: it costs time only while losses come quicker than commits, and without that rule [busy hosts](../docs/recovery.md#busy-hosts) might never commit.
+What would help is that survivors keep their state, so that a loss costs only its own share. That is not built.
+
+**Where the time goes without faults.**
+
+- **More hosts were slower.** The default's 178 beat 216 and 224, though that is one run against two. With 500 workers, events took 11% of the workers' time and messaging 16 or 17%, and they were idle for 70 or 71%.
+- **The thin tail,** which has a thousandth of the events, took 9 or 10 s with 500 workers, and 5 by default. All hosts are linked directly, since that is chosen by the events of the mean round. Relays were not tried.
+- **The end** took 9 or 10 s, from the last round to the exit. In the two leaders' logs that were kept, of the runs with faults, 1.3 s went to hearing the hosts' parts, and 3.2 and 5.3 s to making the result on one two-core VM. About 3.4 s more passed before `done`, and their cause was not looked for.
 
 ## The main job, once all cores send
 
@@ -125,3 +170,53 @@ And is the main job then 1.3 times as fast as in 0.2.3, by default and with `--w
 The last trial can't say, since its 25 VMs were picked by hand for being quiet, and its runs on them had no spares to wait for.
 
 **Where.** 100 eight-core VMs, for nine minutes at most. Five settings run five times each, in turn, and their order changes from turn to turn.
+
+**The answer.** 24 hosts are as quick as 49, and no quicker: the guess of a tenth was wrong. The change stays, since it frees half of the machines.
+By default the main job is 1.27 times as fast as in 0.2.3, and with `--workers 800` 1.14 times. So both aims of 1.3 are missed again, and so is that of 5 s.
+
+"New" is `097cc7d9`, and "before" is `403ada30`, whose program differs from it only in that forecast.
+
+| | hosts that worked | median, s | best and worst | times as fast as 0.2.3 |
+| --- | --- | --- | --- | --- |
+| new | 23 or 24 | 6.37 | 6.28, 6.66 | 1.27 |
+| before | 48 to 51 | 6.46 | 6.21, 7.04 | 1.25 |
+| 0.2.3 | 24 to 26 | 8.09 | 7.99, 9.74 | |
+| new, `--workers 800` | 82 to 88 | 7.84 | 7.66, 9.90 | 1.14 |
+| 0.2.3, `--workers 800` | 81 to 88 | 8.92 | 8.51, 12.53 | |
+
+The VMs were held for six minutes with their start, which is 79 core-hours. They met before each run, and began it within 0.02 s by their own clocks. Times run from launch to the exit of host 0, and the last host ended within 0.03 s of it.
+Each run gave its release's sequential `result.json`, byte for byte, and every host exited with status 0. None had a recovery. The run of 12.53 s evicted one host. These are all the runs, in their order.
+
+| | wall, s | hosts that worked | rounds | GB sent | workers' seconds: events | messaging | idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new | 6.66 | 23 | 613 | 3.9 | 150 | 99 | 700 |
+| 0.2.3 | 8.75 | 24 | 812 | 4.5 | 192 | 109 | 1,054 |
+| before | 7.04 | 49 | 617 | 4.3 | 165 | 156 | 1,845 |
+| new, `--workers 800` | 7.66 | 88 | 602 | 5.1 | 229 | 278 | 3,906 |
+| 0.2.3, `--workers 800` | 8.61 | 88 | 738 | 9.0 | 262 | 203 | 4,453 |
+| 0.2.3 | 7.99 | 25 | 742 | 4.4 | 184 | 106 | 982 |
+| before | 6.21 | 51 | 596 | 4.4 | 165 | 159 | 1,642 |
+| new | 6.28 | 24 | 593 | 4.0 | 154 | 104 | 689 |
+| 0.2.3, `--workers 800` | 8.51 | 86 | 726 | 8.9 | 268 | 204 | 4,312 |
+| new, `--workers 800` | 9.90 | 86 | 677 | 5.2 | 236 | 298 | 5,147 |
+| before | 6.46 | 48 | 602 | 4.3 | 167 | 157 | 1,598 |
+| new | 6.37 | 24 | 614 | 4.0 | 152 | 102 | 721 |
+| 0.2.3 | 9.74 | 24 | 746 | 4.6 | 210 | 116 | 1,213 |
+| new, `--workers 800` | 9.29 | 85 | 622 | 5.2 | 238 | 279 | 4,716 |
+| 0.2.3, `--workers 800` | 12.53 | 83 | 956 | 9.4 | 268 | 210 | 6,712 |
+| new | 6.54 | 23 | 607 | 3.9 | 152 | 102 | 700 |
+| before | 6.48 | 49 | 650 | 4.3 | 165 | 158 | 1,645 |
+| 0.2.3 | 8.09 | 25 | 775 | 4.5 | 183 | 105 | 1,003 |
+| 0.2.3, `--workers 800` | 9.19 | 81 | 724 | 8.9 | 276 | 199 | 4,462 |
+| new, `--workers 800` | 7.80 | 82 | 627 | 5.0 | 237 | 269 | 3,570 |
+| 0.2.3 | 8.04 | 26 | 756 | 4.5 | 188 | 108 | 1,051 |
+| new | 6.32 | 24 | 620 | 4.0 | 152 | 102 | 720 |
+| before | 6.34 | 51 | 601 | 4.4 | 166 | 160 | 1,688 |
+| new, `--workers 800` | 7.84 | 82 | 609 | 5.1 | 235 | 265 | 3,629 |
+| 0.2.3, `--workers 800` | 8.92 | 83 | 720 | 9.0 | 272 | 201 | 4,433 |
+
+**What fewer hosts gain by themselves** is processor time. Workers spend 102 s in messaging against 158, and are idle for 700 s against 1,645. They may also meet a noisy VM less often: in the first 5 s of a run, the worst of 24 lost 2% of its time at most,
+and the worst of 49 lost 13% in the run of 7.04 s. Five runs each can't show that.
+
+**What was not tried** is the new forecast on a larger scenario. `warpsim check` says that `corvane-wide` can use about 1,000 machines in `097cc7d9`, 160 in `403ada30` and 256 in 0.2.3.
+The forecast takes hosts to be linked directly up to 374 of them, and its best among those is now about 80. Beyond that it takes them to relay, which it holds to be far cheaper. No run supports the 1,000, and [on 250 two-core VMs](#machines-that-come-and-go) fewer hosts were quicker.
