@@ -220,3 +220,5 @@ and the worst of 49 lost 13% in the run of 7.04 s. Five runs each can't show tha
 
 **What was not tried** is the new forecast on a larger scenario. `warpsim check` says that `corvane-wide` can use about 1,000 machines in `097cc7d9`, 160 in `403ada30` and 256 in 0.2.3.
 The forecast takes hosts to be linked directly up to 374 of them, and its best among those is now about 80. Beyond that it takes them to relay, which it holds to be far cheaper. No run supports the 1,000, and [on 250 two-core VMs](#machines-that-come-and-go) fewer hosts were quicker.
+So the forecast now counts on one sender in choosing its grid too, which makes it that of 0.2.3 again. The main job's 24 hosts are linked directly in both.
+That forecast is nearly flat from 256 hosts to 1,000 at this size, and by hand it tips to the latter at 36 million events in a round. No trial has gone that far.

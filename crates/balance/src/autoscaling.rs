@@ -53,7 +53,7 @@ impl Autoscaler {
             rounds = rounds.min(1.0 + loads[0].stride.0 as f64 / lookahead.0 as f64);
         }
         let events = loads.iter().map(|load| load.profile.total()).sum::<u64>() as f64 / rounds;
-        let round_trips = |count| rounds * round_trips_in_a_round(events, count, workers / hosts);
+        let round_trips = |count| rounds * round_trips_in_a_round(events, count);
         if hosts > 1 {
             self.round_trip = Duration::from_secs_f64((1.0 - busy) / round_trips(hosts));
         }

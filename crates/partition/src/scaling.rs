@@ -21,10 +21,11 @@ const BETWEEN_VMS: Duration = Duration::from_micros(1400);
 /// The events in a round for each unit of weight, which is assumed if a model can't say how many events it has.
 const EVENTS_BY_WEIGHT: f64 = 1.0;
 
-/// How many round trips of the network it takes `hosts` hosts, with so many `workers` each, to exchange the frames of a
-/// round with `events` events.
-pub fn round_trips_in_a_round(events: f64, hosts: usize, workers: usize) -> f64 {
-    let (grid, share) = (Grid::for_load(hosts, workers, events), 1.0 / hosts as f64);
+/// How many round trips of the network it takes `hosts` hosts to exchange the frames of a round with `events` events.
+///
+/// It counts on one sender in each host. Counting on four took twice the machines, for no gain: see journal/trials-on-vms.md.
+pub fn round_trips_in_a_round(events: f64, hosts: usize) -> f64 {
+    let (grid, share) = (Grid::for_load(hosts, 1, events), 1.0 / hosts as f64);
     let step = if hosts == 1 { 0.0 } else { STEP + EVENT * events * share * (1.0 - share) };
     step * grid.steps() as f64 + FRAME * grid.most_peers() as f64
 }
@@ -68,7 +69,7 @@ impl Scaling {
     pub fn useful_hosts(&self, hosts: usize, workers: usize, round_trip: Duration) -> usize {
         let round = |&hosts: &usize| {
             EVENT_TIME.as_secs_f64() * self.events_in_a_round / (hosts * workers) as f64
-                + round_trip.as_secs_f64() * round_trips_in_a_round(self.events_in_a_round, hosts, workers)
+                + round_trip.as_secs_f64() * round_trips_in_a_round(self.events_in_a_round, hosts)
         };
         let most = self.pieces.min(hosts);
         let best = (1..=most).min_by(|a, b| round(a).total_cmp(&round(b)));
