@@ -89,5 +89,4 @@ A [tiny run](../docs/performance.md#tiny-runs) starts no workers, unless `--work
 
 A design is on the Pareto front if no other is as good and as cheap, and better in one of the two. A finalist's `refined.estimate` and `refined.packets` are both with the `--refine-set`, and its packets are in `runs/`.
 
-With `--json` a sweep prints lines of the types `sweep`, `beginning`, `run_started`, `progress` and `run_ended`, and last a `table` with
-all the `rows`, and any `ranking` and `skipped`. Before finalists start there is a `finalists` line, and `--dry-run` prints only a `dry_run` line. Both have the runs `to_run`, and their `expected_core_s`. On several machines, `run_started` has the `host`, counting from 0 through the hosts file and then those that join. `run_challenged` names a second host for a run, `progress` counts the `machines`, and `listening` has the `address`.
+On several machines, the JSON line `run_started` has the `host`, counting from 0 through the hosts file and then those that join. `run_challenged` names a second host for a run, `progress` counts the `machines`, and `listening` has the `address`.
