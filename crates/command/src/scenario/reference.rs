@@ -1,5 +1,7 @@
 //! Schemas as a page of Markdown: a section for each table of a scenario, and a row for each key.
 
+use std::collections::HashMap;
+
 use serde_json::Value;
 
 use super::keys::{self, item};
@@ -8,10 +10,11 @@ const PREFACE: &str = "# Scenario reference
 
 <!-- Printed by `warpsim schema --markdown` from the doc comments on the scenarios' types. Edit those. -->
 
-A scenario is a TOML file. An unknown key is an error. A key that is for the chosen `kind` and has no default must be given.
-A key that does not apply (it is for another kind or another model, or for links that the topology lacks) is ignored with a warning,
-and may be left out. It is an error to `--set` such a key in a single run, or to `--vary` one that applies in none of a sweep's runs.
-`--set traffic.0.load=0.6` overrides a key on the command line. An entry that has a `name` goes by that too.
+A scenario is a TOML file. On the command line, `--set traffic.0.load=0.6` overrides a key. If that entry has a `name`, you can write the name in place of the 0.
+
+- A key that has no default must be given, if it is for the `kind` that you chose. An unknown key is an error.
+- A key that does not apply, such as one for another kind, is ignored with a warning.
+- It is an error to `--set` such a key in a single run, or to `--vary` one that applies in none of a sweep's runs.
 
 For completion and checks as you type, save what `warpsim schema` prints, and start the scenario with a line such as
 `#:schema network.json`. Editors that use Taplo or Tombi read it.";
@@ -35,6 +38,8 @@ struct Page {
     blocks: Vec<String>,
     /// A row for each kind of quantity that has come up.
     quantities: Vec<String>,
+    /// The rows of each table so far, with the path that first had them.
+    paths: HashMap<String, String>,
 }
 
 impl Page {
@@ -58,18 +63,25 @@ impl Page {
             ]));
         }
         self.blocks.extend(schema["description"].as_str().map(str::to_owned));
-        self.blocks.push(rows.join("\n"));
+        if plain().next().is_some() {
+            let rows = rows.join("\n");
+            let first = self.paths.entry(rows.clone()).or_insert_with(|| path.to_owned());
+            self.blocks.push(match first.strip_suffix('.').filter(|_| first.as_str() != path) {
+                Some(first) => format!("It has the same keys as `[{first}]`."),
+                None => rows,
+            });
+        }
         self.blocks.extend(plain().filter_map(|(name, key)| choices(name, item(key))));
+        for (name, key) in plain().filter(|(_, key)| has_kind(keys::as_table(key)) || is_flag_or_table(key)) {
+            self.blocks.push(format!("### `[{path}{name}]`"));
+            self.table(&format!("{path}{name}."), keys::as_table(key));
+        }
         for (name, key) in keys::properties(schema).filter(|(_, key)| keys::is_table(item(key))) {
             let brackets = if key["type"] == "array" { 2 } else { 1 };
             self.blocks.push(format!("### `{}{path}{name}{}`", "[".repeat(brackets), "]".repeat(brackets)));
             let mut inner = item(key).clone();
             inner["description"] = key["description"].clone();
             self.table(&format!("{path}{name}."), &inner);
-        }
-        for (name, key) in plain().filter(|(_, key)| has_kind(keys::as_table(key)) || is_flag_or_table(key)) {
-            self.blocks.push(format!("### `[{path}{name}]`"));
-            self.table(&format!("{path}{name}."), keys::as_table(key));
         }
     }
 
@@ -86,8 +98,14 @@ impl Page {
         if !key["const"].is_null() {
             return format!("`{}`", key["const"]);
         }
-        if let Some(options) = key["oneOf"].as_array().or(key["anyOf"].as_array()) {
-            return Vec::from_iter(options.iter().map(|option| self.value(option))).join(" or ");
+        if options(key).is_some() {
+            let mut values = Vec::new();
+            for value in forms(key).into_iter().map(|form| self.value(form)) {
+                if !values.contains(&value) {
+                    values.push(value);
+                }
+            }
+            return values.join(" or ");
         }
         if let Some(words) = key["enum"].as_array() {
             return Vec::from_iter(words.iter().map(|word| format!("`{word}`"))).join(" or ");
@@ -104,6 +122,18 @@ impl Page {
             "object" => "a table".to_owned(),
             _ => "any".to_owned(),
         }
+    }
+}
+
+fn options(key: &Value) -> Option<&Vec<Value>> {
+    key["oneOf"].as_array().or(key["anyOf"].as_array())
+}
+
+/// Each form that a key may take, however its options are nested. A quantity is one form.
+fn forms(key: &Value) -> Vec<&Value> {
+    match options(key).filter(|_| key["x-units"].is_null()) {
+        Some(options) => options.iter().flat_map(forms).collect(),
+        None => vec![key],
     }
 }
 
