@@ -45,8 +45,8 @@ fn run_commands_in<const N: usize>(document: &str) -> [program::Finished; N] {
     let text = read(document);
     let commands =
         text.lines().filter_map(|line| line.trim_start_matches(['#', ' ']).strip_prefix("warpsim run "));
-    let runs = commands.map(|command| match Vec::from_iter(command.split_whitespace())[..] {
-        [scenario, "--out", _, ref flags @ ..] => {
+    let runs = commands.map(|command| match &shlex::split(command).unwrap()[..] {
+        [scenario, out, _, flags @ ..] if out == "--out" => {
             program::Program::warpsim(&locate(scenario)).run(&format!("--workers 2 {}", flags.join(" ")))
         }
         _ => panic!("{command} does not begin with a scenario and --out"),
