@@ -126,7 +126,10 @@ pub(crate) fn admit(
     let (mut valid, mut first_refusal) = (Vec::new(), None);
     let refuse = |values: &[String], failure: Failure| {
         if matches!(&failure, Failure::BadInput(_)) {
-            console::warn(&format!("Nothing was run, because of {}:", point::label(keys, values)));
+            let could_skip =
+                !choice.skip_invalid && combinations.len() > 1 && key_at_fault(&failure).is_some();
+            let hint = if could_skip { " (--skip-invalid leaves invalid combinations out)" } else { "" };
+            console::warn(&format!("Nothing was run, because of {}{hint}:", point::label(keys, values)));
         }
         failure
     };

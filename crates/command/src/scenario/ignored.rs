@@ -41,17 +41,42 @@ pub(super) fn is_within(inner: &str, outer: &str) -> bool {
     inner.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
 }
 
+/// A table's `kind`, as the descriptions of keys write it.
+fn kind_of(table: &Table, schema: &Value) -> Option<String> {
+    let given = table.get("kind").and_then(toml::Value::as_str);
+    given.or(schema["properties"]["kind"]["default"].as_str()).map(|kind| format!("`{kind}`"))
+}
+
+/// Why a key does not apply, if it is only for other kinds than this.
+fn objection(key: &Value, kind: &str) -> Option<String> {
+    let kinds = keys::split_description(key).0.filter(|kinds| !kinds.contains(kind))?;
+    Some(format!("it is for {kinds}, and the kind is {kind}"))
+}
+
+/// Whether the key of this `name` is only for other kinds than that of the `scenario`'s table at `path`.
+pub(super) fn is_for_other_kinds(path: &[String], name: &str, scenario: &Table, schema: &Value) -> bool {
+    let schema = keys::as_table(keys::at(schema, path));
+    let kind = table_at(scenario, path).and_then(|table| kind_of(table, schema));
+    kind.is_some_and(|kind| objection(&schema["properties"][name], &kind).is_some())
+}
+
+/// The table within a `scenario` at `path`, whose parts are names and positions.
+fn table_at<'a>(scenario: &'a Table, path: &[String]) -> Option<&'a Table> {
+    let (first, rest) = path.split_first()?;
+    let within = |outer: &'a toml::Value, part: &String| match part.parse::<usize>() {
+        Ok(position) => outer.get(position),
+        Err(_) => outer.get(part),
+    };
+    rest.iter().try_fold(scenario.get(first)?, within)?.as_table()
+}
+
 /// Removes the keys that are not for the `kind` of their table, at any depth.
 pub(super) fn remove_other_kinds(table: &mut Table, schema: &Value, path: &str) -> Vec<IgnoredKey> {
-    let given = table.get("kind").and_then(toml::Value::as_str);
-    let kind = given.or(schema["properties"]["kind"]["default"].as_str()).map(|kind| format!("`{kind}`"));
+    let kind = kind_of(table, schema);
     let mut removed = Vec::new();
     table.retain(|name, value| {
         let (key, path) = (&schema["properties"][name], format!("{path}{name}"));
-        if let (Some(kind), (Some(kinds), _)) = (&kind, keys::split_description(key))
-            && !kinds.contains(kind)
-        {
-            let reason = format!("it is for {kinds}, and the kind is {kind}");
+        if let Some(reason) = kind.as_deref().and_then(|kind| objection(key, kind)) {
             removed.push(IgnoredKey { key: path, reason });
             return false;
         }

@@ -151,16 +151,16 @@ impl ModelKind {
     pub fn with_engines<M: FromScenario, E: Engines>() -> Self {
         let build = |mut table: toml::Table, inputs: &mut Files| {
             let schema = schema_of::<M>();
-            let explain = |error| serde_errors::explain(error, schema);
-            let parse = |table: toml::Table| {
-                serde_path_to_error::deserialize(table)
-                    .map_err(|error| explain(Malformed::new(error.path(), error.inner().message())))
+            let explain = |error, table: &toml::Table| serde_errors::explain(error, table, schema);
+            let parse = |table: &toml::Table| {
+                serde_path_to_error::deserialize(table.clone())
+                    .map_err(|error| explain(Malformed::new(error.path(), error.inner().message()), table))
             };
             // Even a key that does not apply must be well formed.
-            M::check_form(&parse(table.clone())?).map_err(explain)?;
+            M::check_form(&parse(&table)?).map_err(|error| explain(error, &table))?;
             inputs.ignored.extend(ignored::remove_other_kinds(&mut table, schema, ""));
             let (simulation, estimator, design) =
-                M::build(parse(table)?, inputs)?.into_model(Erase::<E>(PhantomData));
+                M::build(parse(&table)?, inputs)?.into_model(Erase::<E>(PhantomData));
             Ok(Built {
                 simulation,
                 estimator,

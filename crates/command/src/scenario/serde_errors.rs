@@ -3,10 +3,15 @@
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
-use super::keys;
+use super::{ignored, keys};
 
 /// With the model's `schema`, it can also say where a stray key belongs, and what a table holds.
-pub(super) fn explain(Malformed { mut path, message }: Malformed, schema: &Value) -> Invalid {
+/// It offers only the keys that are for the kinds which the `scenario` has chosen.
+pub(super) fn explain(
+    Malformed { mut path, message }: Malformed,
+    scenario: &toml::Table,
+    schema: &Value,
+) -> Invalid {
     let quoted: Vec<_> = message.split('`').skip(1).step_by(2).collect();
 
     let key = keys::at(schema, &path);
@@ -14,9 +19,12 @@ pub(super) fn explain(Malformed { mut path, message }: Malformed, schema: &Value
 
     let (problem, fix) = match (message.split(" `").next(), quoted.as_slice()) {
         (Some("unknown field"), [name, known @ ..]) => {
+            let table = &path[..path.len().saturating_sub(1)];
+            let applies = |key: &&str| !ignored::is_for_other_kinds(table, key, scenario, schema);
+            let guess = suggest(name, &Vec::from_iter(known.iter().copied().filter(applies)));
             let fix = match keys::paths_named(schema, name).as_slice() {
-                [] => suggest(name, known),
-                paths => format!("{}; or is this `{}`?", suggest(name, known), paths.join("` or `")),
+                [] => guess,
+                paths => format!("{guess}; or is this `{}`?", paths.join("` or `")),
             };
             ("there is no such key".to_owned(), fix)
         }

@@ -132,10 +132,11 @@ impl Clos {
                 "give `servers.scale_up`, which forwards them",
             ));
         }
+        let tiers = if wired == 1 { "1 tier".to_owned() } else { format!("{wired} tiers") };
         let shape = Shape {
             name: match islands {
-                1 => format!("Clos of {wired} tiers"),
-                _ => format!("Clos of {wired} tiers in {islands} parts"),
+                1 => format!("Clos of {tiers}"),
+                _ => format!("Clos of {tiers} in {islands} parts"),
             },
             key,
             routers,

@@ -350,7 +350,7 @@ fn a_file_of_many_pieces_means_the_same_and_keeps_its_line_numbers() {
 
 #[test]
 fn tags_have_64_bits() {
-    // These two have the same low 32 bits, and the last was once the wildcard.
+    // These two have the same low 32 bits, and the last is -1 in 32 bits, which must be no wildcard.
     let [low, high, ones] = [7, 7 + (5 << 32), u64::from(u32::MAX)];
     for tag in [high, ones] {
         let receiver = format!("recv 8b from 0 tag {tag}");

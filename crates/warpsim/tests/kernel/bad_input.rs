@@ -59,6 +59,18 @@ fn a_newcomers_mistakes_are_answered_with_what_was_meant() {
 }
 
 #[test]
+fn an_unknown_key_is_answered_with_the_keys_of_its_own_kind() {
+    let torus = Program::warpsim("../../examples/torus.toml".as_ref());
+    for (table, own, foreign) in
+        [("traffic.0", "arrivals", "micro_batch"), ("router", "queueing", "trimming")]
+    {
+        let run = torus.run(&format!("--set {table}.bogus=1"));
+        assert_refused(&run, &["no such key", own]);
+        assert!(!run.stderr.contains(foreign), "{}", run.stderr);
+    }
+}
+
+#[test]
 fn a_list_of_endpoints_is_not_taken_for_a_first_and_a_count() {
     let torus = Program::warpsim("../../examples/torus.toml".as_ref());
     assert_refused(&torus.run("--set traffic.0.endpoints=[1,5]"), &["not a list", "{ first = …"]);

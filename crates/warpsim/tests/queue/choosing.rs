@@ -80,10 +80,9 @@ fn network(workdir: &Workdir, flags: &str, file: &str) -> Value {
 fn a_dry_run_lists_what_is_valid_fits_and_passes_and_writes_nothing() {
     let workdir = workdir();
     let grid = "--vary traffic.moe.parallel.expert=3,8 --vary host.memory=1MB,80GB --vary links.bandwidth=100Gbps,200Gbps";
-    assert!(
-        refusal(&workdir, grid)
-            .contains("because of traffic.moe.parallel.expert=3 host.memory=1MB links.bandwidth=100Gbps")
-    );
+    assert!(refusal(&workdir, grid).contains(
+        "because of traffic.moe.parallel.expert=3 host.memory=1MB links.bandwidth=100Gbps (--skip-invalid"
+    ));
     let (_, answer) =
         sweep(&workdir, &format!("{grid} --skip-invalid --where 'inventory.price < 1e3' --dry-run"), 0);
     assert!(!workdir.path("out").exists());
