@@ -12,7 +12,7 @@
 //!
 //! # Replacing the algorithm
 //!
-//! The rounds between hosts are in `exchange`, and who talks to whom in `grid`. `termination` says what GVT
+//! The rounds between hosts are in `exchange`, and who talks to whom in `partition::Grid`. `termination` says what GVT
 //! means for the run, however it was found. The rest of the engine reads a report only for [`Report::gvt`],
 //! `last_real` and the counts, so it can be given more to carry.
 
