@@ -54,6 +54,14 @@ pub fn prefetch_to_write<T>(address: *const T) {
     _ = address;
 }
 
+/// The same for all the lines of a value or a list.
+#[inline]
+pub fn prefetch_all_to_write<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let bytes = start.addr() % CACHE_LINE + size_of_val(value);
+    (0..bytes).step_by(CACHE_LINE).for_each(|offset| prefetch_to_write(start.wrapping_add(offset)));
+}
+
 /// Brings a list into the cache by reading it. The processor drops prefetches that come in a burst, and reads
 /// it can't. It still has many under way at once.
 #[inline(always)]

@@ -23,7 +23,6 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use crossbeam_utils::CachePadded;
 use sync::{AtomicBool, AtomicU64, UnsafeCell};
-use warpsim_model::prefetch_at;
 
 use super::summary::Summary;
 
@@ -265,10 +264,11 @@ impl<'a, Output> Outputs<'a, Output> {
         &self.cell(worker).output
     }
 
-    /// Asks for all the summaries at once, from the caches of the workers that wrote them.
+    /// Brings all the summaries at once from the caches of the workers that wrote them. It reads them, since most of so many
+    /// prefetches would be dropped.
     #[inline]
-    pub fn prefetch(&self) {
-        (0..self.workers.len()).for_each(|worker| prefetch_at(self.cell(worker)));
+    pub fn touch(&self) {
+        std::hint::black_box((0..self.workers.len()).fold(0, |all, worker| all ^ self.cell(worker).round));
     }
 
     #[inline]

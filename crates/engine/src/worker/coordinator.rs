@@ -4,8 +4,8 @@
 
 use std::time::Instant;
 
-use warpsim_model::kernel::{Key, Spacing};
-use warpsim_model::{Model, Segment, Time, prefetch_one};
+use warpsim_model::kernel::{Key, Spacing, prefetch_all_to_write};
+use warpsim_model::{Model, Segment, Time};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::choice::{Merging, SOLO_ROUNDS, Sharing};
@@ -294,33 +294,48 @@ impl Coordinator {
 
     /// Merges the workers' reports.
     pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
-        // The whole host waits for this, and most of what it reads is in other cores' caches.
-        if self.solo_work.is_none() {
-            prefetch_one(self);
-            outputs.prefetch();
+        #[inline(always)]
+        fn add(all: &mut Report, own: Report) {
+            *all = all.merge(own);
+            all.pace.busiest = all.pace.busiest.max(own.committed);
+            all.window.work = all.window.work.max(own.processed);
         }
-        let (mut report, mut busiest) = (Report::EMPTY, 0);
+        // The whole host waits for this, and most of what it reads and writes is in other cores' caches. See journal/closing.md.
+        if self.solo_work.is_none() {
+            outputs.touch();
+            prefetch_all_to_write(self);
+            prefetch_all_to_write(&self.plan.senders[..]);
+            self.sharing.prefetch();
+        }
+        // Most of a summary's report is known to be empty, so those take few instructions if they are merged apart.
+        let (mut brief, mut full, mut first_mailed) = (Report::EMPTY, Report::EMPTY, Key::MAX);
         self.plan.senders.clear();
         (self.plan.mail_base, self.imported, self.mailed) = (self.plan.base, Key::MAX, Key::MAX);
         for (worker, summary, output) in outputs.iter() {
-            let own = if let Some(own) = summary.report() { own } else { output.report };
-            report = report.merge(own);
-            busiest = busiest.max(own.committed);
-            report.window.work = report.window.work.max(own.processed);
-            self.plan.senders.extend(summary.has_mail.then_some((worker, summary.receivers)));
-            if let Some(exchange) = &mut self.exchange {
-                output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
-                if output.has_remote_anti_messages {
-                    self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
-                }
-                self.imported = self.imported.min(output.first_imported);
-                self.mailed = self.mailed.min(output.first_mailed);
-            } else if summary.has_mail {
-                let first = summary.first_mailed().map_or_else(|| output.first_mailed, Key::at);
-                report.window.note_crossing(self.plan.horizon, first);
+            match summary.report() {
+                Some(own) => add(&mut brief, own),
+                None => add(&mut full, output.report),
+            }
+            if summary.has_mail {
+                self.plan.senders.push((worker, summary.receivers));
+                first_mailed =
+                    first_mailed.min(summary.first_mailed().map_or_else(|| output.first_mailed, Key::at));
             }
         }
-        self.pace.busiest = self.pace.busiest.saturating_add(busiest);
+        let mut report = full.merge(brief);
+        self.pace.busiest = self.pace.busiest.saturating_add(std::mem::take(&mut report.pace.busiest));
+        let Some(exchange) = &mut self.exchange else {
+            report.window.note_crossing(self.plan.horizon, first_mailed);
+            return report;
+        };
+        for (_, _, output) in outputs.iter() {
+            output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
+            if output.has_remote_anti_messages {
+                self.anti_messages_gone = self.plan.gvt_rounds + GVTS_TO_LEAVE;
+            }
+            self.imported = self.imported.min(output.first_imported);
+            self.mailed = self.mailed.min(output.first_mailed);
+        }
         report
     }
 

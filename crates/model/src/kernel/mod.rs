@@ -37,7 +37,7 @@ pub use crate::credits::{count_early, deliver, hop_or_deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
 pub use crate::output::Shares;
-pub use crate::prefetch::{prefetch_head, prefetch_to_write};
+pub use crate::prefetch::{prefetch_all_to_write, prefetch_head, prefetch_to_write};
 pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};

@@ -3,6 +3,8 @@
 //! Sharing costs microseconds on idle cores, and a time slice now and then on busy ones. So both ways are timed, for
 //! each size of round by itself, and the quicker is used. Times are in nanoseconds.
 
+use warpsim_model::kernel::prefetch_all_to_write;
+
 use super::contest::Contest;
 use crate::round::options::Tuning;
 use crate::worker::balancer::EVENT_TIME;
@@ -55,6 +57,11 @@ impl Sharing {
     /// Whether rounds like the open one are known to be hardly quicker for being shared.
     pub fn gains_little(&mut self) -> bool {
         self.size().lead().is_some_and(|lead| lead < LITTLE_GAIN)
+    }
+
+    /// Starts to fetch the record that the open round will be noted in.
+    pub fn prefetch(&mut self) {
+        prefetch_all_to_write(self.size());
     }
 
     fn is_tiny(&self) -> bool {
