@@ -13,8 +13,8 @@ use crate::wire::transfer::Flow;
 
 #[derive(Default)]
 pub struct Contention {
-    /// By sender. One that is left out may be contended from the start.
-    begins: HashMap<EndpointId, Time>,
+    /// By sender, so that a server's share a cache line. One that is past the end may be contended from the start.
+    begins: Vec<Time>,
 }
 
 /// One direction of a port.
@@ -29,7 +29,7 @@ impl Contention {
     pub fn new(servers: &Servers, traffic: &[Box<dyn AnyPattern>], scopes: &[Scope], classes: &[u8]) -> Self {
         let mut entries = Vec::from_iter((0..traffic.len()).filter(|_| servers.scale_up.is_some()));
         entries.sort_by_key(|&entry| scopes[entry].start);
-        let (mut sending, mut receiving) = (HashMap::default(), HashMap::default());
+        let (mut sending, mut receiving) = (HashMap::<EndpointId, Port>::default(), HashMap::default());
         // From when anything may be sent in a server, and in all of them.
         let (mut in_server, mut anywhere) = (HashMap::default(), Time::MAX);
         for entry in entries {
@@ -59,18 +59,18 @@ impl Contention {
                 }
             }
         }
-        let begins = |(&sender, port): (&EndpointId, &Port)| {
+        let mut begins = vec![Time::ZERO; sending.keys().max().map_or(0, |last| last.index() + 1)];
+        for (&sender, port) in &sending {
             let in_server = in_server.get(&servers.server_of(sender)).map_or(anywhere, |&start| start);
-            (sender, in_server.min(port.shared_from).min(receiving[&port.flow.peer].shared_from))
-        };
-        let mut begins: HashMap<_, _> = sending.iter().map(begins).collect();
-        begins.retain(|_, time| *time > Time::ZERO);
-        begins.shrink_to_fit();
+            begins[sender.index()] =
+                in_server.min(port.shared_from).min(receiving[&port.flow.peer].shared_from);
+        }
         Self { begins }
     }
 
     /// No other flow uses a sender's port, or that of the one peer that it has until then, before this time.
+    #[inline]
     pub fn begins_at(&self, sender: EndpointId) -> Time {
-        self.begins.get(&sender).copied().unwrap_or(Time::ZERO)
+        self.begins.get(sender.index()).copied().unwrap_or(Time::ZERO)
     }
 }
