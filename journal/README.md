@@ -52,6 +52,7 @@ Some things that the entries take for granted:
 - [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Closing a round](closing.md): the slowest worker's round by the microsecond, losses against 0.2.3 that were noise, and the memory that remains.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
 
 ### Memory, tables and small runs
