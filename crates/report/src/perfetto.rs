@@ -3,7 +3,7 @@
 //! Each rank is a process. It has a track for computing and one for each kind of communication, with more where those overlap.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use serde_json::{Value, json};
@@ -28,6 +28,8 @@ const WORDS: [&str; 13] = [
     "receive",
 ];
 const COMPUTING: usize = 7;
+/// The first line of every trace.
+const HEAD: &str = r#"{"displayTimeUnit":"ns","traceEvents":["#;
 
 /// The tasks of a finished run's ranks.
 pub struct Trace {
@@ -53,10 +55,16 @@ impl Trace {
         Ok(Some(Self { table, result, ranks }))
     }
 
+    /// Whether a file begins as one that `write` has made.
+    pub fn is_in(mut file: impl Read) -> bool {
+        let mut line = [0; HEAD.len() + 1];
+        file.read_exact(&mut line).is_ok() && line.strip_suffix(b"\n") == Some(HEAD.as_bytes())
+    }
+
     /// Writes the tasks of the `ranks` that it still has.
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         let (mut processes, mut separator) = (BTreeMap::new(), "");
-        let mut outcome = write!(out, r#"{{"displayTimeUnit":"ns","traceEvents":["#);
+        let mut outcome = write!(out, "{HEAD}");
         let mut emit = |event: Value| {
             if outcome.is_ok() {
                 outcome = write!(out, "{}\n{event}", std::mem::replace(&mut separator, ","));

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use warpsim_store::{own, unless_absent};
 
-/// A file or a folder that a report can't be made from.
+/// A file or a folder that a report, a diff or a trace can't be made from.
 #[derive(Debug, thiserror::Error)]
-#[error("can't report on {}: {problem}", path.display())]
+#[error("can't use {}: {problem}", path.display())]
 pub struct Unreadable {
     path: PathBuf,
     problem: String,

@@ -1,8 +1,8 @@
 //! `warpsim trace`: what the ranks of a run's jobs did, in a file for Perfetto.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::path::PathBuf;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
 
 use miette::miette;
 use warpsim_report::Trace;
@@ -15,7 +15,7 @@ pub(crate) struct Arguments {
     /// The folder of a finished run
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// The file to write, which ui.perfetto.dev opens
+    /// The file to write, which ui.perfetto.dev opens. It replaces only an earlier one of this command
     #[arg(long, value_name = "FILE", default_value = "trace.json")]
     out: PathBuf,
     /// Only these ranks, as in 0,8,16. A run records up to 32 of each job, evenly spaced
@@ -38,10 +38,19 @@ pub(crate) fn command(Arguments { folder, out, ranks }: &Arguments) -> Result<()
         return Err(refusal(&format!("has not recorded rank {absent}"), &format!("choose among {recorded}")));
     }
     trace.ranks.retain(|rank| ranks.is_empty() || ranks.contains(rank));
-    let mut file = File::create(out).map(BufWriter::new).map_err(|error| {
+    let mut file = create(out).map(BufWriter::new).map_err(|error| {
         Failure::BadInput(miette!(help = "give --out another file", "can't write {}: {error}", out.display()))
     })?;
     trace.write(&mut file).and_then(|()| file.flush()).while_(format_args!("writing {}", out.display()))?;
     console::print(&out.display().to_string());
     Ok(())
+}
+
+/// Chakra and PyTorch call their own files `trace.json` too, so only what this command wrote is replaced.
+fn create(out: &Path) -> io::Result<File> {
+    let has_contents = out.metadata().is_ok_and(|found| found.is_file() && found.len() > 0);
+    if has_contents && !Trace::is_in(File::open(out)?) {
+        return Err(io::Error::other("it is there already, and `warpsim trace` did not write it"));
+    }
+    File::create(out)
 }

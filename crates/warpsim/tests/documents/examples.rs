@@ -117,6 +117,13 @@ fn a_trace_has_the_chosen_ranks_tasks_and_none_overlap_on_a_track() {
     assert_eq!(warpsim("trace out").status.code(), Some(2));
     assert!(warpsim("run s.toml --out out --sequential").status.success());
     assert_eq!(warpsim("trace out --ranks 4").status.code(), Some(2));
+    // The default is also the name of a Chakra trace's groups.
+    std::fs::write(folder.path().join("trace.json"), r#"{"1": [0, 1]}"#).unwrap();
+    for line in ["trace out", "trace out --out out/result.json"] {
+        assert_eq!(warpsim(line).status.code(), Some(2), "{line}");
+    }
+    assert_eq!(read("trace.json")["1"][1], 1);
+    assert!(warpsim("trace out --out step.json").status.success());
     assert!(warpsim("trace out --out step.json --ranks 0,3").status.success());
 
     let (trace, mut ends, mut times) = (read("step.json"), BTreeMap::new(), BTreeMap::new());
