@@ -1,6 +1,7 @@
 //! The `network` part of `estimate.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
+use warpsim_model::expectation::{awaits_the_run, part_of};
 use warpsim_model::{Invalid, Screening, Statistics, Summary};
 use warpsim_net_base::rounding::roughly;
 use warpsim_network::fluid::View;
@@ -79,8 +80,9 @@ pub fn check_expectations(view: View) -> Result<(), Invalid> {
     }
     let blank = blank(view).json;
     let is_absent = |figure: &str| {
-        let mut steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
-        steps.try_fold(&blank["network"], warpsim_model::expectation::part_of).is_none()
+        let steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
+        steps.clone().try_fold(&blank["network"], part_of).is_none()
+            && !awaits_the_run(&blank["network"], steps)
     };
     let Some((number, figure)) = figures.find(|(_, figure)| is_absent(figure)) else { return Ok(()) };
     let problem = format!("a flow estimate has no packets or queues, and so no `{figure}`");

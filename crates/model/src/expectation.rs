@@ -43,6 +43,16 @@ pub fn part_of<'a>(value: &'a Value, step: &str) -> Option<&'a Value> {
     }
 }
 
+/// Whether a path leads into a list that a `blank` result has nothing in, such as a job's `collectives`. Only a run
+/// can show whether there is such a figure.
+pub fn awaits_the_run<'a>(blank: &Value, steps: impl IntoIterator<Item = &'a str>) -> bool {
+    let mut steps = steps.into_iter();
+    steps.next().is_some_and(|step| match part_of(blank, step) {
+        Some(part) => awaits_the_run(part, steps),
+        None => blank.as_array().is_some_and(Vec::is_empty) && step.parse::<usize>().is_ok(),
+    })
+}
+
 /// What a figure counts, as its name tells.
 #[derive(Clone, Copy)]
 pub enum Unit {

@@ -80,7 +80,7 @@ fn require_merit(plan: &Plan, models: &[ModelKind]) -> Result<(), Failure> {
         let scenario = Scenario::of_job(point.job.clone(), models).ok()?;
         if is_flow { warpsim_command::estimate::blank(&scenario) } else { scenario.overview.blank_result() }
     };
-    let is_in = |blank: &Value| merit.find(blank).is_some() || merit.is_of_engine() && !is_flow;
+    let is_in = |blank: &Value| merit.may_be_in(blank) || merit.is_of_engine() && !is_flow;
     match Vec::from_iter([plan.points.first(), plan.points.last()].into_iter().filter_map(|it| blank(it?))) {
         blanks if blanks.is_empty() || blanks.iter().any(is_in) => Ok(()),
         blanks => Err(merit.missing_from(&blanks[0])),

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use miette::miette;
 use serde_json::{Map, Value};
-use warpsim_command::figures;
+use warpsim_command::figures::{self, UNIT_SUFFIXES};
 use warpsim_model::expectation::{Relation, Unit};
 
 use crate::failure::Failure;
@@ -50,10 +50,13 @@ impl FromStr for Filter {
             RELATIONS.iter().find_map(|(sign, holds)| Some((rest.strip_prefix(sign)?.trim(), *holds)));
         let (bound, holds) = relation.ok_or(FORM)?;
         let figure = figure.trim().trim_start_matches("network.").trim_start_matches("inventory.");
-        let bound = match (bound.replace('_', "").parse::<f64>(), Unit::of(figure)) {
-            (Ok(number), _) if !number.is_nan() => number,
-            (_, Some(unit)) => unit.parse(bound)? as f64,
-            _ => return Err(FORM.into()),
+        let (figure, bound) = match (bound.replace('_', "").parse::<f64>(), Unit::of(figure)) {
+            (Ok(number), _) if !number.is_nan() => (figure.to_owned(), number),
+            (_, Some(unit)) => (figure.to_owned(), unit.parse(bound)? as f64),
+            // As for `--by`, the name may leave its unit out.
+            _ => (UNIT_SUFFIXES.iter())
+                .find_map(|unit| Some((format!("{figure}{unit}"), Unit::of(unit)?.parse(bound).ok()? as f64)))
+                .ok_or(FORM)?,
         };
         Ok(Self { text: text.trim().into(), figure: format!("{INVENTORY}.{figure}"), holds, bound })
     }
@@ -95,8 +98,12 @@ mod tests {
     fn a_condition_takes_units_and_an_unknown_figure_meets_none() {
         let inventory = flatten(Some(json!({ "links": { "global": 8 }, "cut_bps": 8e11, "price": null })));
         let passes = |text: &str| text.parse::<Filter>().unwrap().objection(&inventory).is_none();
-        for text in ["inventory.links.global<=8", "links.global != 7", "network.inventory.cut_bps > 400Gbps"]
-        {
+        for text in [
+            "inventory.links.global<=8",
+            "links.global != 7",
+            "network.inventory.cut_bps > 400Gbps",
+            "cut == 800Gbps",
+        ] {
             assert!(passes(text), "{text}");
         }
         for text in ["links.global < 8", "cut_bps >= 1Tbps", "price < 1e9", "price != 1"] {

@@ -4,7 +4,7 @@ use miette::miette;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use warpsim_command::figures::{self, UNIT_SUFFIXES};
-use warpsim_model::expectation::part_of;
+use warpsim_model::expectation::{awaits_the_run, part_of};
 
 use crate::failure::Failure;
 use crate::status::is_estimate;
@@ -37,6 +37,12 @@ impl Merit {
             Self::Named(name) => find(name, result),
             Self::Usual => USUAL.iter().find_map(|name| find(name, result)),
         }
+    }
+
+    /// Whether the result of a run may have it, to judge by its `blank` one.
+    pub fn may_be_in(&self, blank: &Value) -> bool {
+        let is_open = |name| paths(name, blank).any(|path| awaits_the_run(blank, path.split('.')));
+        self.find(blank).is_some() || matches!(self, Self::Named(name) if is_open(name))
     }
 
     /// Whether it is a figure that the engine gives every model's result.
@@ -85,14 +91,18 @@ fn first_job(network: &Value) -> Option<usize> {
         .position(|entry| SIGNS_OF_A_JOB.iter().any(|key| entry.get(key).is_some()))
 }
 
-/// It looks in the first job, in the whole network, at the top, for an entry of that name, and last in any entry.
 fn find(name: &str, result: &Value) -> Option<Found> {
+    paths(name, result).find_map(|path| follow(&path, result))
+}
+
+/// Where it is looked for: in the first job, in the whole network, at the top, in an entry of that name, and last in any entry.
+fn paths(name: &str, result: &Value) -> impl Iterator<Item = String> {
     let network = &result["network"];
     let entry = |position| format!("network.traffic.{position}.");
     let entries = (0..network["traffic"].as_array().map_or(0, Vec::len)).map(entry);
     let wholes = ["network.", "", "network.traffic."].map(String::from);
-    let mut places = first_job(network).map(entry).into_iter().chain(wholes).chain(entries);
-    places.find_map(|place| follow(&(place + name.trim_start_matches("estimate.")), result))
+    let places = first_job(network).map(entry).into_iter().chain(wholes).chain(entries);
+    places.map(move |place| place + name.trim_start_matches("estimate."))
 }
 
 /// A step may leave its unit out, and may give an entry by its name.

@@ -134,6 +134,18 @@ fn packets_are_ranked_without_those_that_miss_an_expectation() {
 }
 
 #[test]
+fn a_collective_s_bus_bandwidth_can_be_ranked_by_and_expected() {
+    let (workdir, figure) = (workdir(), "collectives.0.bus_bandwidth_bps");
+    let expect = format!("--set 'expect=[{{ figure = \"traffic.moe.{figure}\", at_least = \"1Gbps\" }}]'");
+    let flags = format!("--vary links.bandwidth=100Gbps,400Gbps --by {figure} {expect}");
+    let (_, table) = sweep(&workdir, &format!("{flags} --fidelity flow --refine 2"), 0);
+    assert_eq!(table["ranking"]["figure"], format!("network.traffic.0.{figure}"));
+    assert_eq!(column(&table["rows"], "rank"), [2, 1]);
+    let (_, table) = sweep(&workdir, &format!("{flags} --set expect.0.at_least=100Tbps"), 4);
+    assert_eq!(column(&table["rows"], "unmet"), [&format!("traffic.moe.{figure}"); 2]);
+}
+
+#[test]
 fn finalists_have_the_figures_of_lone_runs_in_both_tiers_and_are_run_once() {
     let workdir = workdir();
     let flags = format!("{GRID} --fidelity flow --refine 2 --refine-set traffic.moe.layers=1");
