@@ -71,11 +71,11 @@ pub(crate) fn command(Arguments { out }: &Arguments) -> Result<(), Failure> {
         let purpose = text.lines().find_map(|line| line.strip_prefix("# ")).unwrap_or_default();
         console::print(&format!("{name:21} {purpose}"));
     }
-    let first = out.join(EXAMPLES[0].0);
+    let first = out.join(EXAMPLES[0].0).display().to_string();
     console::print(&format!(
         "\nThey are in {}, and each begins with the commands to try. For a first result: warpsim run {}",
         out.display(),
-        first.display()
+        shlex::try_quote(&first).expect("a path that was written to has no NUL")
     ));
     Ok(())
 }

@@ -349,6 +349,7 @@ fn the_program_writes_every_example_and_keeps_one_that_was_edited() {
 
     terminal.write("examples/torus.toml", DESIGN);
     terminal.expect(0, "examples", &[]);
+    terminal.expect(0, "examples --out a;b", &["warpsim run 'a;b/dragonfly.toml'"]);
     assert_eq!(read("torus.toml"), DESIGN);
 }
 
