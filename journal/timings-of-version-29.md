@@ -185,3 +185,12 @@ The last four scenarios are not in this repository.
   0.1.0 was quicker, and against those times `ai-131k` and `hot-groups` would miss their aims, and `phold-remote`, `on-chip-mesh` and `shared-cluster` would be slower.
 - **Memory.** The main job's workers took 1.55, 1.44 and 1.44 GiB, against 1.66, 1.69 and 1.69. That is `total_worker_rss_bytes` in `run.json`. `fat-tree-collectives` takes more than it did: a median of 3.3 GiB against 2.6.
 - **Results.** Each build gave one result for each scenario in all its runs. The main job's, on one host and on four, and those of the first three of `bench/`, are the sequential run's.
+
+## The scaling of 0.1.0
+
+![Speed against machines, for five workloads](scaling.svg)
+
+`scripts/chart-scaling` draws that from [scaling.csv](scaling.csv). Its points are runs of 0.1.0, but for those under 25 VMs, which are of earlier builds on other VMs.
+
+On 100 eight-core VMs with busy neighbours, a round of the main job took about as long as the slowest host's own part of it, plus a bare exchange among the hosts. Those were 8 ms each, where the median host needed 4.
+[The timelines](stolen-time.md) show that the slowest lost nearly half of its time to other VMs.
