@@ -119,6 +119,7 @@ Some things that the entries take for granted:
 - [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
+- [The timings of 0.3.0](timings-of-0.3.0.md): five pairs of runs beside 0.2.3, and the ratio of each.
 
 ## Surviving failures
 

@@ -34,6 +34,7 @@ So to gather 32 summaries of one cache line took an eighth of the round, though 
 | **all three** | | 1.39, 1.73, 2.17 |
 
 The first and the last had been [tried and dropped](thin-rounds.md#what-failed), when three runs could not tell their gain from noise.
+In an earlier and quieter set of twelve, with the shorter commit of history below as well, it took 1.50, 1.54, 1.74 against 1.57, 1.70, 1.78.
 Built without switches, against the commit before, the short mesh took 1.66, 1.80, 1.94 against 1.74, 1.88, 2.55 in twelve runs. In six, `step-16k` to 400 ms took 3.14, 3.30, 3.69 against 3.24, 3.38, 4.44, and on four hosts 4.80, 4.90, 5.17 against 4.72, 4.87, 5.36.
 
 ### What failed

@@ -1,6 +1,6 @@
 # The timings of version 35, and of a build before it
 
-[The performance page](../docs/performance.md#against-023) has every run of `f85f5ca1`, in turn with 0.2.3 (`763513f2`). This entry says how far to trust them, and keeps the table that they replaced.
+[A later entry](timings-of-0.3.0.md#the-table-that-these-replaced) has every run of `f85f5ca1`, in turn with 0.2.3 (`763513f2`). This entry says how far to trust them, and keeps the table that they replaced.
 
 ## How far to trust them
 
