@@ -58,7 +58,7 @@ On a third, 0.2.3 had done 77% after 69 minutes. So the gain is probably a tenth
 **Where the time goes.**
 
 - **A burst** is 67 million packets. While several are under way, all cores work, at about 180 million events a second. Nearly all of the first 36 minutes' packets are those, and they cost [only a tenth less](../docs/performance.md#ethernet) than in 0.2.3. A switch's outputs take a quarter of the samples, and mail and the calendar a fifth.
-- **Between bursts,** servers reduce tensors among their own GPUs. Stragglers spread those events over [thousands of thin rounds](closing.md#between-a-steps-bursts), at 0.7 million events a second with a tenth of the cores busy. In a sample of 50 s, such stretches and thin bursts were two fifths of the time.
+- **Between bursts,** servers reduce tensors among their own GPUs. Stragglers spread those events over [thousands of thin rounds](closing.md#between-a-steps-bursts), at 0.7 million events a second with a tenth of the cores busy. In a sample of 50 s, such stretches and thin bursts were half of the time.
 - **The rings** ran at 330 to 600 million events a second. In the last 2,677 s, events took 68% of the workers' time, waiting 27%, GVT 3% and checkpoints 1.5%. A packet's events cost about 140 ns there, and 84 on one worker.
 - **A kill** costs the work since the last commit, which came every 7 s or so, and about a second. That makes some 3 minutes in all, by estimate.
 
