@@ -44,5 +44,6 @@ That showed two warnings, `split_group` and `out_of_memory`, to be in neither li
 The pages on clusters, recovery and sweeps were the last to be cut in this way, from 16,000 words to 7,000. The guide gained a table of what a run may say and what to do about it, which the old reference had spread over its corner cases.
 A table of 25 timeouts was dropped and not moved: it repeated `timeouts.rs`, whose comments are nearer to the numbers. Holding the old pages against the code showed three statements that were no longer true:
 that a stopped run must not be started again on far fewer machines, that a killed launcher must first be launched on its former machines, and that `timeouts.rs` has every wait.
+The new guides were then followed on real processes, with a stand-in for `ssh` that gave each host a disk of its own. They held, but S3 and Slurm were not tried in that way.
 
 The cost is that no test follows the moved rules into the journal, so whoever changes one must change it there.
