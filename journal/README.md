@@ -673,6 +673,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A sweep lost an earlier release's rows once it had gained runs](bugs/stored-rows-are-dropped-after-an-addition.md)
 - [A sweep's report drew another run, and a stored sweep lost rows](bugs/sweep-takes-other-runs-for-its-own.md)
 - [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
+- [After a power cut, all later copies of a dealt run's checkpoint were useless](bugs/a-power-cut-spoiled-all-later-copies.md)
 - [`--seeds` dropped the rows of a sweep that an earlier release had stored without it](bugs/added-seeds-drop-stored-rows.md)
 - [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
 

@@ -21,7 +21,7 @@ use super::protocol::{Answer, Contents, Key, Request, RunName};
 
 /// Files travel in parts of this size, each of which is asked for or confirmed. A shorter part is the last.
 pub(super) const PART_BYTES: usize = 1 << 20;
-/// The subfolder that it is, and the file in a run's folder there that lists the others.
+/// The subfolder that it is, and the file in a run's folder there that lists the others, with their lengths.
 const FOLDER: &str = "shelf";
 const CONTENTS: &str = "contents";
 const INPUTS: &str = "inputs";
@@ -58,8 +58,12 @@ impl Shelf {
         answer.unwrap_or_else(|error| Answer::Refused(error.to_string()))
     }
 
+    /// There are none if a power cut has left a file short. No file that is listed is sent again, so it would spoil all later copies.
     fn contents(&self, run: &RunName) -> Option<Contents> {
-        postcard::from_bytes(&own::read(&run.inside(&self.folder).join(CONTENTS)).ok()?).ok()
+        let folder = run.inside(&self.folder);
+        let (contents, lengths): (Contents, Vec<u64>) =
+            postcard::from_bytes(&own::read(&folder.join(CONTENTS)).ok()?).ok()?;
+        (lengths_in(&folder, &contents)? == lengths).then_some(contents)
     }
 
     fn put(&self, run: &RunName, key: Key, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -84,14 +88,12 @@ impl Shelf {
 
     fn complete(&self, run: &RunName, contents: &Contents) -> io::Result<()> {
         let (_turn, folder) = (lock(&self.turn), run.inside(&self.folder));
-        let mut files = BTreeSet::from_iter(contents.files.iter().map(|key| key.inside(&folder)));
-        if !files.iter().all(|file| file.exists()) {
-            return Err(io::Error::other("a file is missing"));
-        }
+        let lengths = lengths_in(&folder, contents).ok_or_else(|| io::Error::other("a file is missing"))?;
         let (list, draft) = (folder.join(CONTENTS), folder.join(CONTENTS).with_extension("part"));
-        self.begin(&draft)?.write_all(&postcard::to_stdvec(contents).map_err(io::Error::other)?)?;
+        self.begin(&draft)?
+            .write_all(&postcard::to_stdvec(&(contents, lengths)).map_err(io::Error::other)?)?;
         fs::rename(draft, &list)?;
-        files.insert(list);
+        let files = BTreeSet::from_iter(contents.files.iter().map(|key| key.inside(&folder)).chain([list]));
         let found = fs::read_dir(folder)?.flatten().map(|entry| entry.path());
         found.filter(|file| !files.contains(file)).for_each(|file| _ = fs::remove_file(file));
         Ok(())
@@ -127,6 +129,11 @@ impl Shelf {
             }
         });
     }
+}
+
+/// The lengths of a copy's files, unless one is missing.
+fn lengths_in(folder: &Path, contents: &Contents) -> Option<Vec<u64>> {
+    contents.files.iter().map(|key| Some(fs::metadata(key.inside(folder)).ok()?.len())).collect()
 }
 
 /// A way to another machine's shelf.

@@ -127,6 +127,27 @@ fn a_killed_machines_run_goes_on_from_the_sweeps_copy_of_its_checkpoint() {
 }
 
 #[test]
+fn rows_that_a_power_cut_has_taken_from_the_sweeps_copy_are_sent_again() {
+    let (workdir, flags) = (workdir(0), "--seeds 1 --checkpoint-every 200ms");
+    let design = workdir.read("design.toml") + r#"output.records = ["messages"]"#;
+    fs::write(workdir.path("design.toml"), design).unwrap();
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let first = join(&workdir, &address, "a");
+    await_copy(&workdir, &mut sweep, "out/dealt/shelf");
+    drop(sweep);
+    // Nothing here is synced. A file system may keep the names, and the bytes only of a file that has replaced another.
+    let copy = fs::read_dir(workdir.path("out/dealt/shelf")).unwrap().next().unwrap().unwrap().path();
+    let files = fs::read_dir(copy).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| !file.ends_with("contents")).for_each(|file| fs::write(file, "").unwrap());
+    let (mut sweep, _) = listen(&workdir, &address, flags);
+    await_copy(&workdir, &mut sweep, "out/dealt/shelf");
+    signal(&first, Signal::KILL);
+    let _second = join_held_at_the_start(&workdir, &address, "b");
+    assert_goes_on_elsewhere(&workdir, sweep);
+}
+
+#[test]
 fn when_copies_are_too_many_for_the_sweep_they_are_kept_by_machines_even_while_it_is_dead() {
     let (workdir, flags) = (workdir(0), "--seeds 1 --checkpoint-every 200ms --checkpoint-traffic 1B");
     workdir.hold_back();
