@@ -50,6 +50,18 @@ Each defect that independent checks have found has a script outside this reposit
 | A link that falls silent once it is open; "run again with care" on several hosts | Both are tested again: `a_link_that_falls_silent…` has the peer's kernel drop all packets, and `a_hop_or_an_advance_that_fails…` also runs on two hosts. |
 | `an_anti_message_for_no_event_is_refused` | Its peer now also sends its report, as a real one does, since blocks read their mail only [after that](listening.md). It demands the same error. |
 | `a_lone_host_soon_repeats_a_first_trial…`, and the flag for overload in `workers_are_on_duty_only…` | Retired with [their mechanisms](small-runs.md#removed). |
-| `more_events_in_a_round_can_use_more_hosts` | It wants 44 to 56 hosts for the main job, and not 20 to 32, since all of a host's workers send. |
+| `more_events_in_a_round_can_use_more_hosts` | For a while it wanted 44 to 56 hosts for the main job. [VMs](trials-on-vms.md) showed that to be too many, and it wants 20 to 32 again. |
 | `shards_whose_statistics_cannot_be_added_up_are_refused` | It wrote whole shards in the old format. It now adds two parts of a ledger to a real checkpoint, with the same counts and the same demand. |
 | The three unit tests of the deadline for one file, and that of computing | They moved to the store with the deadline, unchanged but for the calls' names. |
+| Two tests in `renamed_runs.rs` of a copied folder | They demanded that a copy be another run in its store. It is now the same run unless it has a `--run-name`, as the changelog says, and they demand that. The old case is still tested, with that flag. |
+| `a_sweep_names_what_is_unmet_and_a_search_for_saturation_ignores_it` | Only renamed, since `saturate` now finds the most load that meets the expectations. |
+
+## The later rows, checked independently
+
+The rows from skewed fronts on were compared with the tests of 763513f2, by reading both. The last two were missing from the list, and were found by comparing the names of all tests. These are not as strict as before:
+
+- `packets_that_wait_leave_back_to_back…` allows 948 wake-ups. The old bound of 900 and the 16 timeouts that it left out make 916, so the run's 931 would fail a bound that was carried over exactly.
+- The ring's test ran under `loom`, in every interleaving. The sockets that replace it are shared by a library's locks and one counter, and are tested only by two real threads.
+- `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
+
+The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
