@@ -80,10 +80,9 @@ fn network(workdir: &Workdir, flags: &str, file: &str) -> Value {
 fn a_dry_run_lists_what_is_valid_fits_and_passes_and_writes_nothing() {
     let workdir = workdir();
     let grid = "--vary traffic.moe.parallel.expert=3,8 --vary host.memory=1MB,80GB --vary links.bandwidth=100Gbps,200Gbps";
-    assert!(
-        refusal(&workdir, grid)
-            .contains("because of traffic.moe.parallel.expert=3 host.memory=1MB links.bandwidth=100Gbps")
-    );
+    assert!(refusal(&workdir, grid).contains(
+        "because of traffic.moe.parallel.expert=3 host.memory=1MB links.bandwidth=100Gbps (--skip-invalid"
+    ));
     let (_, answer) =
         sweep(&workdir, &format!("{grid} --skip-invalid --where 'inventory.price < 1e3' --dry-run"), 0);
     assert!(!workdir.path("out").exists());
@@ -131,6 +130,18 @@ fn packets_are_ranked_without_those_that_miss_an_expectation() {
         assert_eq!(row["pareto"], !is_beaten, "{row}");
     }
     assert!(column(&table["rows"], "pareto").contains(&&json!(false)));
+}
+
+#[test]
+fn a_collective_s_bus_bandwidth_can_be_ranked_by_and_expected() {
+    let (workdir, figure) = (workdir(), "collectives.0.bus_bandwidth_bps");
+    let expect = format!("--set 'expect=[{{ figure = \"traffic.moe.{figure}\", at_least = \"1Gbps\" }}]'");
+    let flags = format!("--vary links.bandwidth=100Gbps,400Gbps --by {figure} {expect}");
+    let (_, table) = sweep(&workdir, &format!("{flags} --fidelity flow --refine 2"), 0);
+    assert_eq!(table["ranking"]["figure"], format!("network.traffic.0.{figure}"));
+    assert_eq!(column(&table["rows"], "rank"), [2, 1]);
+    let (_, table) = sweep(&workdir, &format!("{flags} --set expect.0.at_least=100Tbps"), 4);
+    assert_eq!(column(&table["rows"], "unmet"), [&format!("traffic.moe.{figure}"); 2]);
 }
 
 #[test]
