@@ -61,7 +61,7 @@ pub(crate) struct Leader {
 }
 
 enum Phase {
-    ViewChange(ViewChange),
+    ViewChange(Box<ViewChange>),
     Epoch(Box<Epoch>),
 }
 
@@ -83,7 +83,7 @@ impl Leader {
             is_experienced: cx.me.plan.is_some(),
             lapses: Lapses::default(),
             needs_paused_hosts: false,
-            phase: Phase::ViewChange(ViewChange::new(false, cx)),
+            phase: Phase::ViewChange(ViewChange::new(false, cx).into()),
             authority: Session::new(cx),
             term: None,
             to_tell: BTreeSet::new(),
@@ -297,7 +297,7 @@ impl Leader {
         if let Phase::Epoch(epoch) = &self.phase {
             self.checkpoint_cost = epoch.measured_cost();
         }
-        self.phase = Phase::ViewChange(ViewChange::new(is_move, cx));
+        self.phase = Phase::ViewChange(ViewChange::new(is_move, cx).into());
     }
 
     fn first_sharing(&mut self, plan: &Plan, cx: &Context) -> Arc<Sharing> {

@@ -23,6 +23,8 @@ pub(crate) struct ViewChange {
     is_move: bool,
     /// What the shared store holds, once that is known.
     pub store: Option<Inventory>,
+    /// The last commit for which the store has been listed again.
+    sought: Time,
     has_complained: bool,
     has_doubted: bool,
     /// The hosts that have followed at any time since it began. One that leaves and returns is not waited for afresh.
@@ -106,6 +108,12 @@ impl ViewChange {
             return Ok(None);
         }
         let plan = self.plan(followers, &reports, evictions, authority, cx);
+        // Other hosts may have committed since the store was listed, as when this one was cut off.
+        if let Some(lost) = plan.lost().filter(|&lost| config.shared_store && lost > self.sought) {
+            (self.sought, self.store) = (lost, None);
+            cx.out.act(Action::ListStore(self.epoch, None));
+            return Ok(None);
+        }
         // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.size

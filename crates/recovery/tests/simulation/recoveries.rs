@@ -23,6 +23,19 @@ fn a_healthy_start_takes_one_epoch_and_so_does_replacing_a_silent_leader() {
 }
 
 #[test]
+fn a_leader_that_was_cut_off_finds_what_the_others_have_put_in_the_store_meanwhile() {
+    let mut world = under_way(Setup { has_store: true, keeps_checkpoints: true, ..Setup::of(5) });
+    world.cut_off(&[HostId(0)]);
+    assert!(world.commits_within(5 * SECOND));
+    world.run_for(2 * SECOND);
+    // They start again, so they follow it.
+    (1..5).for_each(|host| world.crash(HostId(host)));
+    world.heal();
+    assert!(world.commits_within(20 * SECOND));
+    assert!(world.promises.plans.iter().all(|plan| plan.lost().is_none()), "it computes a commit again");
+}
+
+#[test]
 fn a_spare_gets_no_work_until_it_stands_in_for_a_host_that_fails() {
     let mut world = under_way(Setup { most_working: 4, ..Setup::of(7) });
     world.run_for(20 * SECOND);
