@@ -254,6 +254,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
 - [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
+- [The fault check of 0.3.0](check-of-0.3.0.md): 201 runs, the main job on 100 hosts, and two bugs that lost work.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md): each with its reason, and whether it is weaker.
 
 ## Designs that were replaced
@@ -368,6 +369,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A flipped bit in a scratch file gave a wrong table](bugs/scratch-files-have-no-checksum.md)
 - [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A run computed everything again, though its lost checkpoint had come back](bugs/returned-checkpoint-is-ignored.md)
+- [A leader that had been cut off computed commits again, though the store had them](bugs/an-old-listing-of-the-store.md)
 - [Checkpoint files that vanished under a running host were not copied again](bugs/vanished-checkpoint-files.md)
 - [One machine under several names held all copies of a file](bugs/one-machine-under-several-names.md)
 - [A copy of rows that was stuck was waited for in silence](bugs/stuck-rows-are-waited-for-in-silence.md)
