@@ -52,6 +52,7 @@ Some things that the entries take for granted:
 - [Blocks for a pipeline's moving load](step-blocks.md): cuts that are kept, and blocks that their events fit in.
 - [Where one machine's workers wait](waiting.md): the slowest core, needless trials, and merging the blocks of thin runs.
 - [What a thin round costs](thin-rounds.md): the barrier is a quarter of it, and a first trial of speculation that was lost to page faults.
+- [Closing a round](closing.md): the slowest worker's round by the microsecond, losses against 0.2.3 that were noise, and the memory that remains.
 - [Switches in slices](switch-slices.md): ports that lie with the switch that they lead to, and a first partition by islands.
 
 ### Memory, tables and small runs
@@ -118,6 +119,7 @@ Some things that the entries take for granted:
 - [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
+- [The timings of 0.3.0](timings-of-0.3.0.md): five pairs of runs beside 0.2.3, and the ratio of each.
 
 ## Surviving failures
 
