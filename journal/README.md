@@ -195,6 +195,7 @@ Some things that the entries take for granted:
 
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
 - [Fabrics that do what a user expects](fabric-defaults.md): dead links are noticed, destinations take turns, and no window or target reads the routing.
+- [Timing the peers](peers.md): Days and uet-htsim in turn with warpsim, whether the work was the same, and the one workload that misses.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 
 ### The model's versions
