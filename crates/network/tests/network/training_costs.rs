@@ -122,3 +122,14 @@ fn what_a_layer_keeps_follows_from_its_shape() {
         9 * 256 + 2 * 400
     );
 }
+
+/// Expected to fail: a stage's memory counts the mean rank's tokens.
+#[test]
+#[should_panic(expected = "the skew takes no memory")]
+fn the_busiest_experts_keep_more_activations() {
+    let [even, skewed] = [0, 1].map(|skew| {
+        let keys = format!("layers = 1, batch = 8, experts = 8, parallel.expert = 8, expert_skew = {skew}");
+        training(&keys).run().count("traffic/0/memory_bytes")
+    });
+    assert!(skewed > even, "the skew takes no memory");
+}
