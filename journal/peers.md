@@ -125,3 +125,18 @@ These are the figures that the manual gave before. They are of other machines, m
 ## Accuracy, once more
 
 With the model's version 35, `scripts/compare-ethernet` has all 134 figures within tolerance, and `scripts/compare-booksim` gave every figure of the manual's two tables. `scripts/compare-transports` was not run again.
+
+## The cause of the miss
+
+0.2.3 ran `incast-roce` on one worker in 1.0 core-seconds, so this was a loss of this round, and one that every sweep could meet.
+A lone worker now cuts blocks so that a quantum's events fit the cache. But it took a round's events for a quantum's, and a long window has those of hundreds. So it cut the one busy block, which ended the long windows, and then merged it again, 77 times over.
+
+It now leaves its blocks alone while rounds skip. With `--workers 1`, in two runs each on a busy machine:
+
+| | core-seconds before | after | rounds before | after |
+| --- | --- | --- | --- | --- |
+| `incast-roce` | 4.5, 3.1 | 1.0, 1.4 | 178,538 | 12,588 |
+| `ring16-roce` | 3.2, 2.1 | 1.2, 0.9 | 35,711 | 375 |
+| the slice of inference | 4.1, 3.5 | 4.7, 3.8 | 984 | 605 |
+
+Eleven other Ethernet workloads kept their rounds. Dividing a round's events by the lookaheads that it covers would be one rule for any number of workers. It was not tried, since a round that skips a gap before a burst would then hide that burst.

@@ -181,6 +181,11 @@ impl Balancer {
             (Some(before), false) => return Some(planner::restore(before, &self.parts)),
             (Some(_), true) => return None,
         }
+        // A lone worker cuts only to fit a quantum's events in the cache. A round that skips has those of many, and new cuts
+        // would end its long windows.
+        if self.workers == 1 && kind.skip {
+            return None;
+        }
         self.unplanned += 1;
         if self.unplanned < self.backoff {
             return None;

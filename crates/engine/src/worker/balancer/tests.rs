@@ -110,6 +110,23 @@ fn evenly_busy_blocks_are_cut_for_the_cache_only_if_their_lps_are_advanced() {
 }
 
 #[test]
+fn a_lone_worker_cuts_for_the_events_of_one_lookahead_and_not_for_those_of_a_long_window() {
+    let is_cut = |lookaheads: u64| {
+        let layout = vec![Segment { lps: 1, weight: 250, lookahead: GLOBAL }; 1024];
+        let tuning = Tuning::default();
+        let plan = Partition::new(&layout, &ClusterShape::even(1, 1)).plan(0, tuning.block_weight);
+        let mut balancer = Balancer::new(&layout, &plan, 0, tuning, Time::ZERO);
+        balancer.set_advancing(true);
+        (1..=100).any(|round| {
+            balancer.note_round(100_000, 100_000);
+            let work_of = |task| (if task == 0 { 100_000 } else { 0 }, 0.0);
+            balancer.review(Time(round * lookaheads * GLOBAL.0), work_of).is_some()
+        })
+    };
+    assert_eq!([1, 1000].map(is_cut), [true, false]);
+}
+
+#[test]
 fn a_hot_group_is_cut_for_as_long_as_shorter_rounds_pay() {
     let mut host = Host::new(192, LOCAL);
     assert!(host.run(100, hot(64..128)) < 1.2);
