@@ -9,6 +9,8 @@ Each defect that independent checks have found has a script outside this reposit
 | `default-algorithm-misjudges-ranks-that-are-dealt-round`, `default-ignores-faster-tiers`, `default-is-far-from-direct-above-128-ranks` | Retired. They compare a default with the best named algorithm, and the default is now what a library would choose. |
 | `rccc-waits-a-timeout-for-a-grant…` | Ported. Its control relied on the old default algorithm. With `algorithm = "direct"` it holds with the old figures, and `a_connection_that_loses_its_first_credit_before_its_turn_asks_for_a_grant` names that. |
 | `kept-checkpoints-are-deleted` | **It fails as it stands,** though nothing is deleted. It tells by where a what-if starts that adds a fault at 110 µs. The default window now opens at 55 µs for that fault, so the what-if starts at 50 µs, and not at 100. With `output.measure = "steady"` it holds, and `kept_checkpoints_stay_when_the_run_goes_on_without_the_flag` has its case. A window that opened at the fault itself would give the old start back. |
+| `no-collective-uses-both-directions…` | Ported. `algorithm` is now a name or a table, so it reads the names from the first branch of the schema's `anyOf`. Its demand is the same. |
+| Seven scripts whose models have visitors, batches or `Model::hop` | Ported. `hop` moves to `FastPaths`, and a visitor becomes an `Advance` that deals its packets out, or for "no batches" takes them in order. The cases and demands are the same. |
 
 ## Our own tests
 
