@@ -18,7 +18,7 @@ All 373 ran, each in namespaces of its own.
 
 Of those that hold, 210 last ran on the first candidate, 110 on the second and 48 on the third. The last are this release's own bugs: lost commits, wrong answers and GPU jobs.
 
-- **Two gave no verdict, in three tries each.** Their `saturate` did not end within their limits of 30 and 100 s. They are `sweep-fails-in-a-folder-that-begins-with-a-dash` and `saturate-bounds-miss-the-limit-among-stalls`.
+- **Two gave no verdict, in three or more tries each.** Their `saturate` did not end within their limits of 30 and 100 s. They are `sweep-fails-in-a-folder-that-begins-with-a-dash` and `saturate-bounds-miss-the-limit-among-stalls`.
   The first one's search takes 17 core-seconds, where 0.2.3 took 9, since it now confirms its bounds with other seeds.
 - **Seven both held and did not, on ab4a935e.** Six could not set their case up in one or two runs, five of them at a load of 450 to 770. The sixth, Slurm's, came up once its namespace had an address besides 127.0.0.1, and the load had fallen.
   `hosts-cannot-start-without-hard-links` called its bug present once, when its own limit of 30 s stopped a run under `strace`. It held in the other run.
@@ -26,22 +26,22 @@ Of those that hold, 210 last ran on the first candidate, 110 on the second and 4
 
 ## Random scenarios
 
-1,869 scenarios ended: 114 on the first candidate, 1,228 on the second and 527 on the third. Those 527 also ran with `--workers 1`. Three were dropped as too long.
+2,062 scenarios ended: 114 on the first candidate, 1,228 on the second and 720 on the third. Those 720 also ran with `--workers 1`. Three were dropped as too long.
 
 | family | number | what it aims at |
 | --- | --- | --- |
-| steady leaves | 555 | [Groups](leaf-groups.md) that are then disturbed by faults, incasts, classes and the window's edges. Profiles of 116 of them found the lanes at work in 65. |
-| training | 318 | all kinds of parallelism, schedules, skew, overlap, machines, rails, planes and faults |
-| collectives | 164 | the algorithms, with odd sizes, groups and placements |
-| wide bursts | 166 | [mail in pages](paged-mail.md), on up to 2,048 endpoints |
-| short messages | 316 | [seeds and lone packets](short-messages.md) |
-| credit routers, and one switch | 350 | counted acknowledgements, and small runs |
+| steady leaves | 614 | [Groups](leaf-groups.md) that are then disturbed by faults, incasts, classes and the window's edges. Profiles of 128 of them found the lanes at work in 68. |
+| training | 352 | all kinds of parallelism, schedules, skew, overlap, machines, rails, planes and faults |
+| collectives | 182 | the algorithms, with odd sizes, groups and placements |
+| wide bursts | 186 | [mail in pages](paged-mail.md), on up to 2,048 endpoints |
+| short messages | 347 | [seeds and lone packets](short-messages.md) |
+| credit routers, and one switch | 381 | counted acknowledgements, and small runs |
 
 Each ran with `--sequential`, and then in parallel in one of several ways, on up to seven workers and three hosts. Results and tables were compared byte for byte.
-372 stopped at `--until` and resumed. In 295 a worker was killed at a commit, and in 148 the whole run. 385 what-ifs began at a checkpoint, 230 runs were verified and 247 explained. In 672, other records and probes changed no figure.
+418 stopped at `--until` and resumed. In 322 a worker was killed at a commit, and in 163 the whole run. 421 what-ifs began at a checkpoint, 257 runs were verified and 271 explained. In 745, other records and probes changed no figure.
 Three parallel runs were starved beyond a limit of 150 s. Their seeds matched later, on 8349eb88.
 
-The figures were also checked for sense: packets, messages and bytes add up across the tables, nothing is faster than its wire, and a step's parts add up to its time. About 25 alarms were each explained:
+The figures were also checked for sense: packets, messages and bytes add up across the tables, nothing is faster than its wire, and a step's parts add up to its time. The alarms were of five kinds, and a sample of each was explained:
 
 | alarm | cause |
 | --- | --- |
