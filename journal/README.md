@@ -119,6 +119,7 @@ Some things that the entries take for granted:
 - [What the fixes before 0.1.0 cost](cost-of-fixes.md): a few per cent, on four hosts and for Ethernet.
 - [The timings of version 29](timings-of-version-29.md): which aims it meets, and the figures of version 28 and of 0.1.0.
 - [The timings of version 35](timings-of-version-35.md): how far to trust them, their Ethernet scenarios, and the figures of an earlier build.
+- [The timings of 0.3.0](timings-of-0.3.0.md): five pairs of runs beside 0.2.3, and the ratio of each.
 
 ## Surviving failures
 
@@ -194,6 +195,7 @@ Some things that the entries take for granted:
 
 - [The defaults, against their sources](defaults.md): each default of the network model, where it comes from, and which are wrong.
 - [Fabrics that do what a user expects](fabric-defaults.md): dead links are noticed, destinations take turns, and no window or target reads the routing.
+- [Timing the peers](peers.md): Days and uet-htsim in turn with warpsim, whether the work was the same, and the one workload that misses.
 - [The comparisons, run again](comparisons-again.md): what the fixes moved against BookSim, htsim, ns-3 and real machines.
 
 ### The model's versions
@@ -674,6 +676,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A sweep lost an earlier release's rows once it had gained runs](bugs/stored-rows-are-dropped-after-an-addition.md)
 - [A sweep's report drew another run, and a stored sweep lost rows](bugs/sweep-takes-other-runs-for-its-own.md)
 - [Sweeps failed sound runs, or said the wrong thing of them](bugs/sweeps-failed-sound-runs.md)
+- [After a power cut, all later copies of a dealt run's checkpoint were useless](bugs/a-power-cut-spoiled-all-later-copies.md)
 - [`--seeds` dropped the rows of a sweep that an earlier release had stored without it](bugs/added-seeds-drop-stored-rows.md)
 - [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
 
