@@ -251,6 +251,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 
 - [The seeded simulation test](simulation-test.md): the real engine in one thread, where a seed decides every interleaving.
 - [Random scenarios](random-scenarios.md): parallel against sequential runs of the real program.
+- [0.3.0 as a new user and an old one meet it](as-a-new-user.md): earlier releases' folders and commands, installing, and files as people save them.
 - [Fuzzing](fuzzing.md): bad input, hostile connections and the ends of virtual time.
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
