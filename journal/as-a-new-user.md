@@ -24,7 +24,7 @@ Then 0.3.0 was given the same commands twice: in an empty folder with the old ex
 `pip install git+file://…` and a wheel from `pip wheel .` each went into a fresh environment. Outside the checkout, both followed the README, [Getting started](../docs/getting-started.md), the small search of [Screening](../docs/screening.md) and [the Python guide](../docs/python.md).
 All 13 commands printed what the pages show. The notebook ran too. The installed program verifies a run that `cargo build`'s made, so the two count as one build.
 
-`cargo install --git` does not read the project's `.cargo/config.toml`, so its TLS library keeps [the 50 ms at each host's start](machines-that-pay.md). That was seen from what it compiled again, and was not timed. On the crowded machine that install had not ended in time.
+`cargo install --git` works too, and its program printed the same for the 13 commands. It does not read the project's `.cargo/config.toml`, so its TLS library keeps [the 50 ms at each host's start](machines-that-pay.md). That was seen from what it compiled again, and was not timed.
 
 The search of 1,092 designs was run in full, on four crowded cores: 7 minutes, 616 core-seconds, and the guide's figures. Its finalists, forecast at 15,000 core-seconds, were not run. Nor were those of the guide's Python search, which was cut to 13 designs.
 
