@@ -11,15 +11,16 @@ All 373 ran, each in namespaces of its own.
 
 | outcome | scripts |
 | --- | --- |
-| hold as they are | 358 |
+| hold as they are | 359 |
 | hold once [ported](retired-tests.md#the-scripts-of-defects) | 10 |
 | retired, and fail as expected | 3 |
-| no verdict | 2 |
+| no verdict | 1 |
 
-Of those that hold, 210 last ran on the first candidate, 110 on the second and 48 on the third. The last are this release's own bugs: lost commits, wrong answers and GPU jobs.
+Of those that hold, 210 last ran on the first candidate, 110 on the second and 49 on the third. The last are this release's own bugs: lost commits, wrong answers and GPU jobs.
 
-- **Two gave no verdict, in three or more tries each.** Their `saturate` did not end within their limits of 30 and 100 s. They are `sweep-fails-in-a-folder-that-begins-with-a-dash` and `saturate-bounds-miss-the-limit-among-stalls`.
-  The first one's search takes 17 core-seconds, where 0.2.3 took 9, since it now confirms its bounds with other seeds.
+- **`sweep-fails-in-a-folder-that-begins-with-a-dash` gave no verdict in five tries.** Its `saturate` did not end within 30 s, in the last try not even with the eight cores to itself.
+  That search makes 46 short runs where 0.2.3 made 27, since it now confirms its bounds with other seeds. In a folder in memory it took 26 s against 15, side by side.
+- `saturate-bounds-miss-the-limit-among-stalls` met its limit of 100 s three times. It held in a fourth try, in 99 s for the whole script.
 - **Seven both held and did not, on ab4a935e.** Six could not set their case up in one or two runs, five of them at a load of 450 to 770. The sixth, Slurm's, came up once its namespace had an address besides 127.0.0.1, and the load had fallen.
   `hosts-cannot-start-without-hard-links` called its bug present once, when its own limit of 30 s stopped a run under `strace`. It held in the other run.
 - The 19 that build a model shared one build of the libraries, with debug assertions on.
