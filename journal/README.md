@@ -257,7 +257,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 - [What the fault campaigns found](fault-findings.md): each bug, and why the other tests had missed it.
 - [The fault campaigns on earlier versions](earlier-campaigns.md): what was run, on which commit.
 - [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
-- [The fault check of 0.3.0](check-of-0.3.0.md): 201 runs, the main job on 100 hosts, and two bugs that lost work.
+- [The fault check of 0.3.0](check-of-0.3.0.md): 280 runs, the main job on 100 hosts, and two bugs that lost work.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md): each with its reason, and whether it is weaker.
 
 ## Designs that were replaced

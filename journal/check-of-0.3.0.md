@@ -1,7 +1,7 @@
 # The fault check of 0.3.0
 
 The promises of clusters and of dealt sweeps were checked independently, on the last candidates for the release. No run gave a wrong result, took a commit back or hung.
-Two bugs lost work, and both are mended. No seed that broke a promise was run again.
+Two bugs lost work, and both are mended. One seed that had broken a promise was run again, after its mend.
 
 ## The method
 
@@ -12,7 +12,7 @@ About fifteen ran side by side on twelve cores of a machine whose load was 150 t
 It covers commits, failing hosts, signals, changes of the hosts file, guests, authorities, what-ifs and published files.
 It does not cover Slurm, S3, strangers, more than 70 hosts, `sweep --hosts` or `saturate`, and none of those was checked here.
 
-Half of the runs had loads that use this release's features: rings under `uet` and `roce`, class weights with and without PFC, all-to-alls of one packet, a `zero-bubble` pipeline and
+About half of the 27 families' runs had loads that use this release's features: rings under `uet` and `roce`, class weights with and without PFC, all-to-alls of one packet, a `zero-bubble` pipeline and
 experts on named machines with rails, inference, and two traces at once. A profile showed that small rings speculate and form no [groups](leaf-groups.md), so ten runs had larger leaves and `--optimism none`, which do.
 Under `roce` no load was seen to form one.
 
@@ -20,12 +20,15 @@ Under `roce` no load was seen to form one.
 | --- | --- | --- | --- | --- | --- | --- |
 | `097cc7d9` | 60 | 49 | 910 | 4,175 | 583 | 4 |
 | `ab4a935e` | 141 | 112 | 1,769 | 10,495 | 1,345 | 3 |
+| `8349eb88` | 59 | 45 | 668 | 3,970 | 571 | 3 |
+| `77fff2ec`, with both mends | 20 | 8 | 114 | 1,335 | 317 | 1 |
 
 Two runs were slow, though they kept committing: an uneven load at full speed took 589 s, and hosts with unlike flags under the traces took 553 s. Why was not looked into.
+A third, `spares:9003`, was still committing when it was stopped for lack of time, at 39% after nine minutes. It has no verdict, and is not in the table.
 
 ## Promises that the harness lacked
 
-Most of these came from reading the changes to recovery since 763513f2. They are counted in the table above.
+Most of these came from reading the changes to recovery since 763513f2. They are counted in the table above, and these counts are of its first two rows. Eight more on `8349eb88` held.
 
 | promise, or suspicion | runs | found |
 | --- | --- | --- |
@@ -43,11 +46,13 @@ Most of these came from reading the changes to recovery since 763513f2. They are
 | run | what it was |
 | --- | --- |
 | `shelved:9001` | The bug of the copies, above. |
-| `whatif:9002` | [A bug](bugs/an-old-listing-of-the-store.md): an old listing of the store. Its mend is later than every build in the table, and was tested only in the protocol's simulation. |
+| `whatif:9002` | [A bug](bugs/an-old-listing-of-the-store.md): an old listing of the store. On `77fff2ec` that seed held. A seed does not fix the timing, so the next row is the better evidence. |
+| `stale:9006`, `stale:9007` | The same bug, provoked on purpose. It showed in two runs of three before the mend, and in none of ten after it. Three earlier runs had a rule that could miss it, and one that was cut short showed it too. |
 | `guests-new:9005`, `elastic-new:9029`, and `guests:8201` of the check before | The harness sent SIGTERM to a machine that it had paused, and kept it paused while it waited 100 s for it to leave. Four runs that do so on purpose showed the processes stopped, and each left within a second of waking. |
-| `authorities-new:9001`, and `authorities:8201` of the check before | The last commit was in a `--store`, and the harness started the run without that, with `--take-over`. It does not count a store as a lost disk. In two runs that do so on purpose, the store had all six files and the hosts none. With the store given back the run resumed, and without it the run computed that commit again. |
+| `authorities-new:9001`, `authorities:9003`, and `authorities:8201` of the check before | The last commit was in a `--store`, and the harness started the run without that, with `--take-over`. It does not count a store as a lost disk. In two runs that do so on purpose, the store had all six files and the hosts none. With the store given back the run resumed, and without it the run computed that commit again. |
 | `successors-new:9018` | Two machines left, were listed again within 2 s, and were removed 5 s later. A launcher waits 8 s before it starts a host that has left, so they never ran, and could not say that they had handed over. |
 | `recorder-new:9070` | The launcher said within 0.3 s that its disk was full. The harness began to listen for that only once it had finished filling the disk. |
+| `whatif:9011` | The harness saw no commit for 150 s, since it waited for one later than the parent's last. The what-if made 472 in that time, never more than 0.6 s apart. |
 
 ## The main job while hosts are killed
 
