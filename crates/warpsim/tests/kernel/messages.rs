@@ -362,3 +362,23 @@ fn the_first_json_line_is_started_even_if_one_host_is_at_work_before_another() {
         assert!(lines.starts_with(r#"{"type":"started""#), "{lines}");
     }
 }
+
+/// Expected to fail: a design's name is printed as it is.
+#[test]
+#[should_panic(expected = "reaches the terminal")]
+fn a_control_character_in_a_designs_name_is_not_printed() {
+    let terminal = Terminal::new();
+    terminal.write("named.designs", "[\"a\\u001b[31mb\"]\n");
+    let text = terminal.expect(0, "sweep design.toml --designs named.designs --out out", &[]);
+    assert!(!text.contains('\u{1b}'), "it reaches the terminal");
+}
+
+/// Expected to fail: it does not know which flags the run had.
+#[test]
+#[should_panic(expected = "a flag that the run had")]
+fn verifying_the_windows_of_a_short_run_does_not_advise_its_own_flag() {
+    let terminal = Terminal::new();
+    terminal.expect(0, "run design.toml --out out --workers 1 --keep-checkpoints --checkpoint-at 1s", &[]);
+    let text = terminal.expect(1, "verify out --windows 2", &[]);
+    assert!(!text.contains("--keep-checkpoints"), "it advises a flag that the run had");
+}

@@ -246,3 +246,12 @@ fn a_diff_has_the_one_key_that_differs_and_the_figures_that_follow() {
     );
     assert_eq!(command(&workdir, "diff a nothing").output().unwrap().status.code(), Some(2));
 }
+
+/// Expected to fail: the two keys are compared as they are written.
+#[test]
+#[should_panic(expected = "is not refused")]
+fn a_key_that_is_varied_by_name_is_refused_to_finalists_by_position() {
+    let line = "sweep design.toml --dry-run --vary traffic.moe.layers=1,2 --fidelity flow --refine 1 --refine-set traffic.0.layers=1";
+    let status = command(&workdir(), line).output().unwrap().status;
+    assert!(!status.success(), "it is not refused");
+}
