@@ -1,7 +1,7 @@
 # Timing the peers
 
 The manual said that warpsim is "many times as fast" as other simulators. Their figures were from other machines, mostly of one run, and no script repeated them.
-So Days and uet-htsim were timed in turn with warpsim, on one machine within twenty minutes. The aim was twice the speed of the best peer. **It is met on seven workloads, and missed on `incast-roce` with one core, at 1.2.**
+So Days and uet-htsim were timed in turn with warpsim, on one machine within twenty minutes. The aim was twice the speed of the best peer. **It is met on seven workloads, and missed on `incast-roce` with one core, at 1.2.** That [was then mended](#the-cause-of-the-miss).
 
 ## What ran
 
@@ -140,3 +140,49 @@ It now leaves its blocks alone while rounds skip. With `--workers 1`, in two run
 | the slice of inference | 4.1, 3.5 | 4.7, 3.8 | 984 | 605 |
 
 Eleven other Ethernet workloads kept their rounds. Dividing a round's events by the lookaheads that it covers would be one rule for any number of workers. It was not tried, since a round that skips a gap before a burst would then hide that burst.
+
+## Again, on a quieter machine
+
+All pairs were repeated with `77fff2ec`, which has that mend. The test suite's fault tests ran beside them, on about ten cores. **The ratios hardly moved, so the load was not what slowed the peers.** warpsim is now at least three times as fast as Days on every workload.
+The manual has these runs. "Days on 0" is its serial engine.
+
+| workload | cores | simulator | every run, s |
+| --- | --- | --- | --- |
+| `perm-uet` | 1 | warpsim | 1.26, 0.99, 0.98 |
+| `perm-uet` | 1 | Days on 1 | 28.14, 25.05, 24.69 |
+| `spray-uet` | 1 | warpsim | 0.70, 0.64, 0.62 |
+| `spray-uet` | 1 | Days on 1 | 11.38, 15.77, 13.84 |
+| `udp-8k` | 1 | warpsim | 7.45, 6.95, 6.53 |
+| `udp-8k` | 1 | Days on 1 | 26.49, 18.75, 21.85 |
+| `perm-roce` | 1 | warpsim | 1.36, 1.42, 1.44 |
+| `perm-roce` | 1 | Days on 1 | 22.51, 24.90, 23.59 |
+| `alltoall-roce` | 1 | warpsim | 1.70, 2.08, 2.18 |
+| `alltoall-roce` | 1 | Days on 1 | 31.75, 35.90, 30.09 |
+| `ring-roce` | 1 | warpsim | 1.57, 0.89, 1.03 |
+| `ring-roce` | 1 | Days on 1 | 29.46, 25.29, 31.97 |
+| `incast-roce` | 1 | warpsim | 1.62, 1.23, 1.23 |
+| `incast-roce` | 1 | Days on 0 | 5.26, 5.17, 4.52 |
+| `incast-roce` | 1 | Days on 1 | 8.70, 8.05, 10.66 |
+| `ring16-roce` | 1 | warpsim | 1.58, 0.93, 1.00 |
+| `ring16-roce` | 1 | Days on 0 | 8.88, 7.10, 7.32 |
+| `ring16-roce` | 1 | Days on 1 | 6.84, 7.85, 6.33 |
+| `perm-uet` | 1, beside uet-htsim | warpsim | 1.48, 1.45, 1.38 |
+| `perm-uet` | 1, beside uet-htsim | uet-htsim | 87.12, 71.71, 103.81 |
+| `spray-uet` | 1, beside uet-htsim | warpsim | 0.61, 1.18, 1.18 |
+| `spray-uet` | 1, beside uet-htsim | uet-htsim | 37.34, 40.17, 34.52 |
+| `perm-uet` | 8 | warpsim | 0.53, 0.43, 0.45 |
+| `perm-uet` | 8 | Days on 8 | 5.49, 5.44, 4.46 |
+| `spray-uet` | 8 | warpsim | 0.23, 0.20, 0.23 |
+| `spray-uet` | 8 | Days on 8 | 1.70, 1.72, 1.69 |
+| `perm-roce` | 8 | warpsim | 0.36, 0.42, 0.48 |
+| `perm-roce` | 8 | Days on 8 | 3.69, 4.41, 4.16 |
+| `alltoall-roce` | 8 | warpsim | 0.76, 0.55, 0.70 |
+| `alltoall-roce` | 8 | Days on 8 | 6.17, 5.20, 5.01 |
+| `ring-roce` | 8 | warpsim | 0.44, 0.33, 0.34 |
+| `ring-roce` | 8 | Days on 8 | 8.09, 8.29, 4.99 |
+| `udp-8k` | 8 | warpsim | 1.07, 1.19, 1.16 |
+| `udp-8k` | 8 | Days on 8 | 3.96, 4.57, 4.70 |
+| `incast-roce` | 8 | warpsim | 1.93, 1.97, 1.73 |
+| `incast-roce` | 8 | Days on 0 | 5.83, 5.77, 7.61 |
+| `ring16-roce` | 8 | warpsim | 0.76, 0.59, 0.58 |
+| `ring16-roce` | 8 | Days on 0 | 10.58, 6.64, 7.02 |
