@@ -50,7 +50,8 @@ A worker was killed every two minutes, 39 times in all, and the whole run after 
 | the rest, with the rings | 2,640 s |
 | the processes' memory, sampled every 10 s | 2.81 GiB at most. The medians of each ten minutes were 1.7 to 2.3, and fell in the rings. |
 
-None of its 638 `commit` and `resumed` lines went back.
+None of its 638 `commit` and `resumed` lines went back. `verify --windows 5` replayed the stretches at 3.2, 5.6, 7.1 and 8.1 s and the last, which ends with the result, and all matched.
+They have 14.5 billion events, about 1% of the run, and took 160 core-minutes. The checkpoint at 9.565 s was of no use, since the step ends later than it once did.
 
 **It can't be compared with the 74.5 minutes above,** which were on another machine. On this one, the two builds ran in turn only to 310 ms, while it was noisy: 26.7 and 30.6 s against 35.8 and 37.0 for 0.2.3.
 On a third, 0.2.3 had done 77% after 69 minutes. So the gain is probably a tenth to a quarter. The estimate before the run was 50 to 55 minutes, which was wrong: it took the bursts to cost what they had on the first machine.
