@@ -66,6 +66,8 @@ On a third, 0.2.3 had done 77% after 69 minutes. So the gain is probably a tenth
 With no waiting and no kills it would still take about 50 minutes. So half an hour needs cheaper events. The next ideas are vectors over a switch's outputs for the bursts, and one event for a whole allreduce inside a server whose ports nothing else uses, which would remove the thin rounds.
 
 In an earlier release, `step-16k` took 11.3 minutes on 32 cores while a worker was killed every two minutes, and the whole run once. Six of its 187 stretches were replayed sequentially, the last among them, and matched.
+**Here `77fff2ec` took 14.4 minutes,** with seven workers killed and the whole run once, while a replay kept one core busy for seven minutes. The aim was 1.6 times as fast as 0.2.3.
+The two machines differ, and 0.2.3 was not run whole on this one. So that may be the machine or a loss: in turn, its first 400 ms are 1.15 times as fast, and its rings were not compared.
 
 ### On a VM with busy neighbours
 
