@@ -87,3 +87,5 @@ This is a small DeepSeek of four layers on 64 H100s, with 32-way experts, a skew
 The parts add up, and each change moves the part that it should. The first what-if began at 15 ms, and equals a run from zero. The flow estimate of the first row is 42.93 ms. `check`, `diff`, `explain` and `verify` agree with the summary, and the trace ends with the step. The report was written, but not looked at in a browser.
 
 The memory is the exception. It is 1.8 GB with the skew and without, though the busiest rank has over twice the tokens. A mend would have changed results after the model's version was fixed.
+
+The script `sweep-fails-in-a-folder-that-begins-with-a-dash` later held on 77fff2ec, in one run on an idle machine.
