@@ -47,6 +47,8 @@ failed a good hand-over. And a note had the launcher's last commit, though the m
 
 ## What is left
 
+The last two of these have since been mended: see [places](places.md).
+
 - The five authorities still share no trait, a host has no single record of its state, and `--sequential` commits by a path of its own.
 - A launcher's id still rests on when its files were made, and a host's folder on its inode.
 - A machine that did not answer as the run left it has no note.

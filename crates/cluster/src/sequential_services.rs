@@ -139,11 +139,14 @@ impl SequentialServices {
         let commit = disk.commit(checkpoint).await.map_err(failed)?;
         let pieces = commit.rows.iter().filter(|rows| rows.epoch == checkpoint.epoch).map(|rows| rows.end);
         let commit = CommitDelta::new(checkpoint, commit.totals, pieces.collect());
-        let marks = async || match &store {
-            Some((_, store)) => store.announce(checkpoint.time, checkpoint.epoch.0).await.map_err(failed),
-            None => Ok(Default::default()),
+        let marks = async || {
+            let Some((all, store)) = &store else { return Ok(Default::default()) };
+            let marks = all.marks_of(&store.run_ids().await.map_err(failed)?).map_err(failed)?;
+            marks.announce(checkpoint.time, checkpoint.epoch.0).await.map_err(failed)
         };
-        let started = self.propose(Proposal::StartEpoch(checkpoint.epoch, vec![HostId(0)])).await?;
+        let started = self
+            .propose(Proposal::StartEpoch(checkpoint.epoch, vec![HostId(0)], self.ids_in_etcds.clone()))
+            .await?;
         let etcds_lease = started.filter(|it| it.number > 1).map(|it| it.longest_lease());
         // Another start of the run may be about to print an earlier time.
         if let Some(lease) = etcds_lease.max((persist(marks).await?.len() > 1).then_some(STORE_LEASE)) {
@@ -190,6 +193,7 @@ impl SequentialServices {
             return Ok(None);
         }
         let etcd = Etcd::new(&self.settings)?;
+        etcd.remember(&self.ids_in_etcds);
         let propose = async || {
             let answer = etcd.propose(&proposal, WAIT_NOTICE).await;
             etcd.check_access(&answer)?;

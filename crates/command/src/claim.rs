@@ -370,15 +370,17 @@ fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
     JobFile::of(build_hash()?, job).print(to)
 }
 
-/// Whether `job.json` is just what this build would write for this job. It takes far less memory than reading the file
-/// does.
+/// Whether `job.json` names this job and this build.
 pub fn has_job(out: &Path, job: &Job) -> bool {
     build_hash().is_ok_and(|build| has_job_of(build, out, job))
 }
 
 /// Likewise for any build.
 pub fn has_job_of(build: &str, out: &Path, job: &Job) -> bool {
-    own::open(&out.join(JOB)).and_then(|file| JobFile::of(build, job).is_in(file)).unwrap_or(false)
+    let wanted = JobFile::of(build, job);
+    // The text is only a short cut, which takes far less memory. It also has the paths of large files, which may have moved.
+    own::open(&out.join(JOB)).and_then(|file| wanted.is_in(file)).unwrap_or(false)
+        || read_json::<JobFile>(&out.join(JOB)).is_ok_and(|found| found.job == *job && found.build == build)
 }
 
 /// The first few keys in which the folder's job differs, a line each.
@@ -467,4 +469,20 @@ pub fn require_this_build(out: &Path) -> Result<(), Failure> {
     }
     let help = "use that build, or run the scenario again in another folder";
     Err(Failure::BadInput(miette!(help = help, "{} holds {ANOTHER_BUILD}", out.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_its_job_wherever_a_large_file_now_lies() {
+        let at = |path: &str| Job { large_files: [("trace".into(), path.into())].into(), ..Job::default() };
+        let (out, mut text) = (tempfile::tempdir().unwrap(), Vec::new());
+        JobFile::of("build", &at("/study/trace")).print(&mut text).unwrap();
+        directory::write(out.path(), JOB, text).unwrap();
+        assert!(has_job_of("build", out.path(), &at("/moved/trace")));
+        assert!(!has_job_of("another", out.path(), &at("/moved/trace")));
+        assert!(!has_job_of("build", out.path(), &Job { version: 7, ..at("/moved/trace") }));
+    }
 }

@@ -74,9 +74,10 @@ impl Collection {
         requests
     }
 
-    /// The time of the latest checkpoint that the offers of these hosts make up.
-    pub fn latest_on<'h>(&self, hosts: impl Iterator<Item = &'h HostId>) -> Time {
-        let offers = Vec::from_iter(hosts.filter_map(|host| self.offers.get(host)));
+    /// The time of the latest checkpoint that the offers make up, of those hosts that count.
+    pub fn latest_on(&self, counts: impl Fn(HostId) -> bool) -> Time {
+        let offers =
+            Vec::from_iter(self.offers.iter().filter(|(host, _)| counts(**host)).map(|(_, offer)| offer));
         let available = offers.iter().flat_map(|offer| &offer.files).copied().collect();
         let found = Holdings::choose(offers.iter().flat_map(|offer| &offer.commits), &available, Time::MAX);
         found.map_or(Time::ZERO, |found| found.commit.time())

@@ -5,17 +5,19 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::socket_peercred;
+use serde::{Deserialize, Serialize};
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
 use warpsim_store::own;
 use warpsim_transport::Secret;
 
-use super::protocol;
-use super::starts::Login;
+use super::protocol::{self, HostMessage};
+use super::starts::{Login, StartNumber};
 
 /// How long a host of another launch gets to answer, and to stop. One that is paused stops when it wakes.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,12 +29,23 @@ pub(super) struct ControlSocket {
     folder: PathBuf,
 }
 
+/// Why a process calls.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    /// It speaks for a launcher.
+    Attach(Login),
+    /// It is a host that starts in the same folder, where those of other launches are to stop.
+    MakeRoom(StartNumber),
+    /// The run goes on elsewhere, so the hosts of its launcher's earlier starts are to stop.
+    Recall(StartNumber),
+}
+
 /// A process that has connected to the socket.
 pub(super) struct Caller {
     /// Launches with the same flags have the same secret.
     pub secret: Secret,
-    /// The login that it speaks for, if any. Each host that starts in the same folder calls too, to stop those of other launches.
-    pub login: Option<Login>,
+    /// That of another build is not known.
+    pub purpose: Option<Purpose>,
     pub input: BufReader<UnixStream>,
     pub output: UnixStream,
 }
@@ -49,15 +62,15 @@ impl ControlSocket {
         Ok(std::iter::repeat_with(move || accept(&listener)).flatten())
     }
 
-    /// Connects to a running host. If that belongs to a launch with another secret, it hangs up and stops.
+    /// Connects to a running host. If that belongs to a launch with another secret, it hangs up and stops, unless that launch is the later one.
     pub fn connect(&self, secret: &Secret, login: Login) -> io::Result<BufReader<UnixStream>> {
-        self.call(secret, Some(login), None)
+        self.call(secret, Purpose::Attach(login), None)
     }
 
     fn call(
         &self,
         secret: &Secret,
-        login: Option<Login>,
+        purpose: Purpose,
         timeout: Option<Duration>,
     ) -> io::Result<BufReader<UnixStream>> {
         // That host is another run's, and would stop.
@@ -67,7 +80,7 @@ impl ControlSocket {
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
         require_own_peer(&host)?;
         host.set_read_timeout(timeout)?;
-        host.write_all(protocol::encode(&(secret, login)).as_bytes())?;
+        host.write_all(protocol::encode(&(secret, purpose)).as_bytes())?;
         let mut host = BufReader::new(host);
         if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(host) }
     }
@@ -80,16 +93,21 @@ impl ControlSocket {
 }
 
 /// Stops the hosts that other launches have left on this machine, whatever their numbers were, and waits until they
-/// have let go of their folders.
-pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
-    let began = Instant::now();
+/// have let go of their folders. Returns the number of a later start, if a host of that refuses.
+pub(super) fn stop_other_launches(out: &Path, secret: &Secret, purpose: Purpose) -> Option<u64> {
+    let (began, later) = (Instant::now(), OnceLock::new());
     let stop = |host| {
-        let hangs_up = || {
-            let answer = ControlSocket::of(out, host).call(secret, None, Some(ANSWER_TIMEOUT));
-            answer.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionAborted)
-        };
-        while hangs_up() && began.elapsed() < STOP_TIMEOUT {
-            thread::sleep(STOP_POLL);
+        while began.elapsed() < STOP_TIMEOUT {
+            match ControlSocket::of(out, host).call(secret, purpose, Some(ANSWER_TIMEOUT)) {
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => thread::sleep(STOP_POLL),
+                answer => {
+                    let line = answer.ok().and_then(|answer| answer.lines().next()?.ok());
+                    if let Some(HostMessage::Superseded(number)) = line.and_then(|it| protocol::decode(&it)) {
+                        _ = later.set(number);
+                    }
+                    return;
+                }
+            }
         }
     };
     thread::scope(|scope| {
@@ -99,6 +117,7 @@ pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
             }
         }
     });
+    later.into_inner()
 }
 
 /// The secret goes over the socket, so the process at its other end must be this user's.
@@ -113,8 +132,8 @@ fn accept(listener: &UnixListener) -> Option<Caller> {
     let (mut input, mut line) = (BufReader::new(output.try_clone().ok()?), String::new());
     input.read_line(&mut line).ok()?;
     // Whatever else a caller of another build sends, its secret comes first.
-    let login = protocol::decode::<(Secret, _)>(&line).and_then(|(_, login)| login);
-    Some(Caller { secret: protocol::decode(&line)?, login, input, output })
+    let purpose = protocol::decode::<(Secret, _)>(&line).map(|(_, purpose)| purpose);
+    Some(Caller { secret: protocol::decode(&line)?, purpose, input, output })
 }
 
 /// Joins this process's standard input and output to the host's, until the host ends.

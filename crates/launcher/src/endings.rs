@@ -110,7 +110,7 @@ impl Launcher<'_> {
             Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
             Ok(ending) => {
                 if let Ending::Reached(commit) = &ending {
-                    self.show_commit(host, commit.clone());
+                    self.show_commit(host, commit.clone(), None);
                     if !self.release_commit(timeouts::LAST_COMMIT[0]) {
                         let why = "the run reached --until, but can't commit it, because the launcher can't record it";
                         return Err(Error::Other(why.into()));

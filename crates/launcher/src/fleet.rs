@@ -11,6 +11,7 @@ use miette::miette;
 use warpsim_recovery::HostId;
 use warpsim_transport::{Host, Hosts};
 
+use super::place::Place;
 use crate::arguments;
 use crate::failure::{Failure, While};
 use crate::slurm::Node;
@@ -65,10 +66,6 @@ impl Fleet {
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
-        Self::by_template(hosts, words)
-    }
-
-    pub(super) fn by_template(hosts: Hosts, words: Vec<String>) -> Result<Self, Failure> {
         Self::new(hosts, LaunchMethod::Template(words))
     }
 
@@ -94,41 +91,56 @@ impl Fleet {
     /// If `is_for_shell`, the program's path is quoted for a shell behind the template, as `ssh` has one and `env` has
     /// not. Only plain words may follow it.
     pub fn program_on(&self, host: HostId, is_for_shell: bool) -> Command {
-        self.program_at((host, self.hosts[host].name.as_str()), is_for_shell)
+        let place = Place::of_host(self.hosts[host].name.as_str(), host, Path::new(""));
+        self.program_behind(place.by(self.template()).login(), self.nodes().get(host.index()), is_for_shell)
     }
 
-    /// The words of its `--launch`, which is a way to machines that it does not list too.
+    /// The words of its `--launch`.
     pub(super) fn template(&self) -> Option<&[String]> {
         if let LaunchMethod::Template(words) = &self.method { Some(words) } else { None }
     }
 
-    /// Like [`Self::program_on`], for a host of this launch or of an earlier one.
-    pub(super) fn program_at(&self, (host, machine): (HostId, &str), is_for_shell: bool) -> Command {
-        let (program, index) = (&self.program, host.0.to_string());
-        match &self.method {
-            LaunchMethod::Local => {
-                let mut command = warpsim_runtime::program_command();
-                // Ctrl-C is for the launcher alone: the last checkpoint needs the host.
-                command.arg0(program).process_group(0);
-                command
-            }
-            LaunchMethod::Slurm(nodes) => {
-                let mut command = nodes[host.index()].srun();
-                command.arg(program).process_group(0);
-                command
-            }
-            LaunchMethod::Template(template) => {
-                let fill = |word: &String| word.replace("{host}", machine).replace("{index}", &index);
-                let quoted = shlex::bytes::try_quote(program.as_os_str().as_bytes()).ok();
-                let quoted = quoted.filter(|_| is_for_shell && !template.is_empty());
-                let program = quoted.map_or(program.into(), |quoted| OsString::from_vec(quoted.into()));
-                let mut words = template.iter().map(|word| fill(word).into()).chain([program]);
-                let mut command = Command::new(words.next().expect("the program is a word"));
-                // What ends the launcher's terminal or process group must not end the run.
-                command.args(words).process_group(0);
-                command
-            }
-        }
+    fn nodes(&self) -> &[Node] {
+        if let LaunchMethod::Slurm(nodes) = &self.method { nodes } else { &[] }
+    }
+
+    fn node_named(&self, machine: &str) -> Option<&Node> {
+        self.nodes().iter().find(|node| node.address == machine)
+    }
+
+    /// Its own way to a place. A `--launch` also leads to machines that it does not list.
+    pub(super) fn route_to(&self, place: &Place) -> Option<Place> {
+        (self.template().is_some() || self.node_named(&place.machine).is_some())
+            .then(|| place.by(self.template()))
+    }
+
+    /// Like [`Self::program_on`], for a place of this launch or of an earlier one.
+    pub(super) fn program_at(&self, place: &Place, is_for_shell: bool) -> Command {
+        self.program_behind(place.login(), self.node_named(&place.machine), is_for_shell)
+    }
+
+    fn program_behind(&self, login: Option<Vec<String>>, node: Option<&Node>, is_for_shell: bool) -> Command {
+        let program = &self.program;
+        let mut command = if let Some(login) = login {
+            let quoted = shlex::bytes::try_quote(program.as_os_str().as_bytes()).ok();
+            let quoted = quoted.filter(|_| is_for_shell && !login.is_empty());
+            let program = quoted.map_or(program.into(), |quoted| OsString::from_vec(quoted.into()));
+            let mut words = login.into_iter().map(OsString::from).chain([program]);
+            let mut command = Command::new(words.next().expect("the program is a word"));
+            command.args(words);
+            command
+        } else if let Some(node) = node {
+            let mut command = node.srun();
+            command.arg(program);
+            command
+        } else {
+            let mut command = warpsim_runtime::program_command();
+            command.arg0(program);
+            command
+        };
+        // Ctrl-C is for the launcher alone, and what ends its terminal or its process group must not end the run.
+        command.process_group(0);
+        command
     }
 }
 

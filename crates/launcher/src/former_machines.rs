@@ -1,16 +1,14 @@
-//! A start may leave out machines that the run had at its last commit, and only those may have that commit, or a file of it. So it
-//! first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
+//! A start may leave out [places](super::place) that the run had at its last commit, and only those may have that commit, or a file of it.
+//! So it first asks them: it stops the hosts that have outlived the last launcher, and gathers their latest checkpoint if it would lack that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::{Commit, RunId};
-use warpsim_cluster::{
-    Folder, LauncherId, LaunchersMemory, Settings, admit_start, last_recorded, saved_name, say_if_slow,
-};
+use warpsim_cluster::{Folder, LauncherId, Settings, admit_start, last_recorded, saved_name, say_if_slow};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, HostId, timeouts};
+use warpsim_recovery::{HostId, timeouts};
 use warpsim_run_folder::{LOCK, Lock};
 use warpsim_transport::Hosts;
 
@@ -21,8 +19,11 @@ use super::gathered::Gathered;
 use super::holdings::Transfer;
 use super::logins::Logins;
 use super::machine_list::{IN_STORE, MachineList};
-use super::protocol::{HostConfig, Query, encode};
+use super::place::{Place, Places, machines_of};
+use super::protocol::{HostConfig, encode};
+use super::recall::{Asker, Route};
 use super::recorder::Recorder;
+use super::starts::StartNumber;
 use crate::failure::{Failure, While};
 use crate::launched_hosts::{LaunchedHosts, MACHINES_SHOWN};
 use crate::preemption::StopSignals;
@@ -35,59 +36,69 @@ const LOGIN_PAUSE: Duration = Duration::from_secs(2);
 struct Start<'a> {
     out: &'a Path,
     settings: &'a Settings,
-    /// The machines on which it launches hosts, and its `--launch`.
-    listed: BTreeSet<&'a str>,
-    template: Option<&'a [String]>,
+    /// The places in which it launches hosts.
+    listed: &'a Places,
+    asker: &'a Asker,
     signals: &'a StopSignals,
 }
 
-/// Tells `config` of the latest checkpoint that this machine has, or can get from the run's former machines. Those are left alone
-/// while another launcher lives, which the lock shows. The `floor` comes with whether a run on this machine has made it.
-/// The machines that the run has `moved_to`, by its hosts' notes, count as former ones. All are written down before any is asked.
+/// Tells `config` of the latest checkpoint that this machine has, or can get from the run's former places. Those are left alone
+/// while another launcher lives, which the lock shows. The places that the run has `moved_to`, by its hosts' notes, count as
+/// former ones. All are written down before any is asked.
 pub(super) fn find_checkpoint(
-    (fleet, config): (&Fleet, &mut HostConfig),
+    (asker, config): (&Asker, &mut HostConfig),
     (out, recorder): (&Path, &mut Recorder),
-    (floor, has_run_here): (Time, bool),
-    (gathered, moved_to): (&mut Gathered, &BTreeSet<String>),
+    floor: Time,
+    (gathered, moved_to): (&mut Gathered, &Places),
     signals: &StopSignals,
 ) -> Result<(Recalled, Option<Lock>), Failure> {
     let slow = console::warn_if_disk_is_slow(out);
-    let (own, listed) =
-        (MachineList::of(fleet, config), config.hosts.0.iter().map(|host| host.name.as_str()));
-    let start = Start {
-        out,
-        settings: &config.settings,
-        listed: listed.collect(),
-        template: fleet.template(),
-        signals,
-    };
-    let (mut former, (lock, is_alone)) = (MachineList::read(&start.records()), start.lock_as_launcher());
+    let own = MachineList::of(&asker.fleet, config);
+    let start = Start { out, settings: &config.settings, listed: &own.places, asker, signals };
+    let (mut former, (lock, is_alone)) =
+        (MachineList::read(&start.records(), own.launcher), start.lock_as_launcher());
+    let mut found = gathered.inherit();
+    if let Some(former) = &mut former
+        && config.launch.copy_of.is_some()
+        && gathered.sound_time(found.as_ref()) >= floor
+        && former.part_from_original(&config.settings.out, config.launch.copy_of)
+    {
+        recorder
+            .machines
+            .replace(MachineList { launcher: own.launcher, ..former.clone() })
+            .while_("writing")?;
+    }
     if !moved_to.is_empty() {
         former.get_or_insert_with(|| own.clone()).follow(moved_to);
     }
     recorder.write_down(own.clone(), former.as_ref())?;
-    let lacks_machines = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
-    let may_lack_folders = floor > Time::ZERO && (has_run_here || lacks_machines);
-    let (mut found, mut recalled) = (gathered.inherit(may_lack_folders), Recalled::default());
+    let lacks_places = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
+    let mut recalled = Recalled::default();
     drop(slow);
-    if let Some(former) = former.as_mut().filter(|_| lacks_machines && is_alone) {
+    if let Some(former) = former.as_mut().filter(|_| lacks_places && is_alone) {
         recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
-        recorder.write_down(own, Some(former))?;
-        found = gathered.inherit(may_lack_folders);
+        recorder.write_down(own.clone(), Some(former))?;
+        recorder.note_told(std::mem::take(&mut recalled.told));
+        found = gathered.inherit();
     }
-    config.gathered = found.map(|found| (found, lacks_machines));
-    config.former_machines = former.into_iter().flat_map(|former| former.machines.into_keys()).collect();
+    config.gathered = found.map(|found| (found, lacks_places));
+    config.known_places = own.after(former).places.iter().map(Place::without_template).collect();
     Ok((recalled, lock))
 }
 
 /// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
 pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) -> Result<(), Failure> {
     let slow = console::warn_if_disk_is_slow(out);
-    let start = Start { out, settings, listed: BTreeSet::new(), template: None, signals };
-    let Some(mut former) = MachineList::read(&start.records()) else { return Ok(()) };
+    let (name, launcher) = (saved_name(&settings.job), LauncherId::read(out).map(|id| id.run));
+    let Some(mut former) = MachineList::read(&directory::of_launcher(out).join(&name), launcher) else {
+        return Ok(());
+    };
+    let number = StartNumber { launcher: launcher.unwrap_or_default(), number: u64::MAX };
+    let asker = Asker { fleet: Fleet::local(1)?, name, number };
+    let start = Start { out, settings, listed: &Places::new(), asker: &asker, signals };
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
-    let found = gathered.inherit(true);
+    let found = gathered.inherit();
     let sees_all_hosts = Folder::has_all_hosts_of(out, &settings.job, floor);
     let is_in_store = Folder::any_has_store(out, &settings.job, floor);
     drop(slow);
@@ -122,30 +133,30 @@ impl Start<'_> {
         let is_alone = !matches!(take(true), Ok(None));
         (take(false).ok().flatten(), is_alone)
     }
-
-    /// What the machines are asked. Hosts that have the id of this `launcher` are to stop, and so are those under its etcd, if it
-    /// `has_started_all`.
-    fn query(&self, launcher: RunId, has_started_all: bool, floor: Time) -> Query {
-        let name = saved_name(&self.settings.job);
-        let in_etcd = LaunchersMemory::read(self.out, &name, drop).memory().run_under(AuthorityKind::Etcd);
-        let run = match in_etcd.filter(|_| has_started_all) {
-            Some(run) => (AuthorityKind::Etcd, run),
-            None => (AuthorityKind::Launcher(launcher), launcher),
-        };
-        let note =
-            ForwardingNote { after: floor, machines: self.listed.iter().map(|&it| it.to_owned()).collect() };
-        Query::Recall { out: self.settings.out.clone(), name, run, note }
-    }
 }
 
 impl MachineList {
-    /// Those whose disks this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`, since
-    /// only their records matter then.
-    fn out_of_sight(&self, start: &Start, has_last_checkpoint: bool) -> Vec<&str> {
+    /// The places that this start does not see. The hosts' folders on this disk count if it `has_last_checkpoint`,
+    /// since only their records matter then.
+    fn out_of_sight(&self, start: &Start, has_last_checkpoint: bool) -> Vec<&Place> {
         let folders = has_last_checkpoint.then(|| Folder::all(start.out).ok()).flatten().unwrap_or_default();
         let here = BTreeSet::from_iter(folders.iter().filter_map(|(_, folder)| Folder::last_machine(folder)));
-        let machines = self.machines.keys().map(String::as_str);
-        machines.filter(|&machine| !start.listed.contains(machine) && !here.contains(machine)).collect()
+        self.places.iter().filter(|it| !it.is_among(start.listed) && !here.contains(&it.machine)).collect()
+    }
+
+    /// A copy whose `original` is still where it was has not been moved. It goes its own way, and leaves that path to the original.
+    /// Returns whether that is so.
+    fn part_from_original(&mut self, out: &Path, original: Option<RunId>) -> bool {
+        let mut paths = BTreeSet::from_iter(self.places.iter().map(|place| place.out.clone()));
+        paths.retain(|path| LauncherId::read(path).map(|id| id.run) == original);
+        let own = |it: &Place| Place {
+            out: if paths.contains(&it.out) { out } else { &it.out }.into(),
+            ..it.clone()
+        };
+        for places in [&mut self.places, &mut self.owed] {
+            *places = places.iter().map(own).collect();
+        }
+        !paths.is_empty()
     }
 
     /// Whether so many of them could have all copies of a file.
@@ -153,16 +164,17 @@ impl MachineList {
         machines >= self.copies
     }
 
-    /// Adds the machines that notes name, and says whether any is new. The run may have had a single one of those.
-    fn follow(&mut self, moved_to: &BTreeSet<String>) -> bool {
-        let known = self.machines.len();
-        self.noted.extend(moved_to.iter().filter(|it| !self.machines.contains_key(*it)).cloned());
-        self.add(moved_to.iter().cloned().zip((0..).map(HostId)));
-        let is_news = self.machines.len() > known;
-        if is_news {
-            self.copies = self.copies.min(moved_to.len());
+    /// Adds the places that notes name, and says whether any is new. The run may have had a single one of those.
+    fn follow(&mut self, moved_to: &Places) -> bool {
+        let mut new = moved_to.clone();
+        new.retain(|place| place.is_well_named() && !place.is_among(&self.places));
+        if !new.is_empty() {
+            self.copies = self.copies.min(machines_of(moved_to).len());
         }
-        is_news
+        for places in [&mut self.places, &mut self.noted] {
+            places.extend(new.iter().map(Place::without_template));
+        }
+        !new.is_empty()
     }
 
     /// Asks them, even if their folders are on this disk, since a host that still runs keeps its own locked. The user is told if
@@ -174,15 +186,15 @@ impl MachineList {
             self.copies = IN_STORE;
         }
         let recalled = loop {
-            let dropped = self.out_of_sight(start, here >= floor).len();
+            let dropped = machines_of(self.out_of_sight(start, here >= floor)).len();
             let mut recalled = self.ask(start, dropped, (gathered, here), floor).unwrap_or_default();
-            recalled.moved_to.retain(|machine| !start.listed.contains(machine.as_str()));
+            recalled.moved_to.retain(|place| !place.is_among(start.listed));
             if !self.follow(&recalled.moved_to) {
                 break recalled;
             }
         };
         let silent = Vec::from_iter(
-            self.noted.difference(&recalled.answered).take(MACHINES_SHOWN).map(String::as_str),
+            machines_of(self.noted.difference(&recalled.answered)).into_iter().take(MACHINES_SHOWN),
         );
         if !silent.is_empty() {
             let silent = silent.join(", ");
@@ -191,7 +203,8 @@ impl MachineList {
             ));
         }
         let mut dropped = self.out_of_sight(start, here >= floor);
-        dropped.retain(|&machine| !recalled.answered.contains(machine));
+        dropped.retain(|&place| !recalled.answered.contains(place));
+        let mut dropped = Vec::from_iter(machines_of(dropped));
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
             let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
             dropped.truncate(MACHINES_SHOWN);
@@ -212,27 +225,24 @@ impl MachineList {
         (gathered, here): (&Gathered, Time),
         floor: Time,
     ) -> Option<Recalled> {
-        let launcher = LauncherId::read(start.out)?.run;
-        // No command is run from a list that has come from elsewhere.
-        let is_own = self.launcher == Some(launcher);
-        let template = start.template.or(self.template.as_deref().filter(|_| is_own))?;
-        if start.template.is_none() {
+        let routes = start.asker.routes(&self.places, &self.places);
+        if routes.is_empty() {
+            return None;
+        } else if start.listed.is_empty() {
             console::warn("logging in to the machines of the run's last commit, as its last launch did");
         }
-        let fleet = Fleet::by_template(Hosts(Vec::new()), template.into()).ok()?;
-        let machines = self.machines.iter().map(|(name, &host)| (host, &**name));
-        let mut logins = Logins::open(&fleet, machines, &start.query(launcher, is_own, floor));
+        let mut logins = start.asker.log_in(&routes, ForwardingNote::to(start.listed, floor));
         let lacked = if here < floor && self.copies != IN_STORE { floor } else { Time::ZERO };
-        let (collection, mut recalled) = self.await_offers(&mut logins, dropped, lacked, start.signals);
-        let listed = start.listed.iter().filter_map(|&machine| self.machines.get(machine));
-        let at_hand = here.max(collection.latest_on(listed));
+        let (collection, mut recalled) =
+            self.await_offers((&mut logins, &routes), dropped, lacked, start.signals);
+        let at_hand = here.max(collection.latest_on(|route| routes[route.index()].to.is_among(start.listed)));
         // Its files may be lost, and the next start may not reach these machines.
         if let Some(last) = collection.last_commit().filter(|last| last.time() > floor)
             && let Err(why) = start.record(last)
         {
             console::warn(&format!("the former machines' last commit was not recorded here ({why})"));
         }
-        recalled.whole = collection.latest_on(self.machines.values());
+        recalled.whole = collection.latest_on(|_| true);
         if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
             console::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
         }
@@ -243,22 +253,23 @@ impl MachineList {
     /// and all that notes have named have answered.
     fn await_offers(
         &self,
-        logins: &mut Logins,
+        (logins, routes): (&mut Logins, &[Route]),
         dropped: usize,
         lacked: Time,
         signals: &StopSignals,
     ) -> (Collection, Recalled) {
         let (mut collection, mut recalled) = (Collection::default(), Recalled::default());
-        let mut awaited = BTreeMap::from_iter(self.machines.iter().map(|(machine, &host)| (host, machine)));
+        let mut awaited = BTreeSet::from_iter((0..routes.len() as u32).map(HostId));
+        let machines = machines_of(&self.places).len();
         let limit = |recalled: &Recalled| {
-            let unheard = self.machines.len() - recalled.stopped.len();
+            let unheard = machines - recalled.stopped.len();
             if self.could_have_all_copies(unheard.min(dropped)) || !self.noted.is_subset(&recalled.answered) {
                 timeouts::LISTENING
             } else {
                 timeouts::START
             }
         };
-        let (began, mut failed, mut next_try) = (Instant::now(), BTreeMap::<_, &String>::new(), LOGIN_PAUSE);
+        let (began, mut failed, mut next_try) = (Instant::now(), BTreeSet::new(), LOGIN_PAUSE);
         let mut is_lacking = lacked > Time::ZERO;
         while (!awaited.is_empty() || is_lacking && !failed.is_empty())
             && began.elapsed() < limit(&recalled)
@@ -266,23 +277,26 @@ impl MachineList {
         {
             if is_lacking && began.elapsed() >= next_try {
                 next_try = began.elapsed() + LOGIN_PAUSE;
-                failed.iter().for_each(|(&host, machine)| logins.add(host, machine));
+                failed.iter().for_each(|&route| logins.add(route));
                 awaited.append(&mut failed);
             }
-            let Some((host, answer)) = logins.poll() else { continue };
-            let Some(machine) = awaited.remove(&host) else { continue };
+            let Some((route, answer)) = logins.poll().filter(|(route, _)| awaited.remove(route)) else {
+                continue;
+            };
             if let Ok(Transfer::Offer(offer)) = answer {
-                recalled.answered.insert(machine.clone());
-                recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| machine.clone()));
+                let Route { to, places } = &routes[route.index()];
+                recalled.answered.extend(places.iter().cloned());
+                recalled.told.extend(places.iter().filter(|_| offer.has_note).cloned());
+                recalled.stopped.extend((offer.recorded > Time::ZERO).then(|| to.machine.clone()));
                 recalled.floor = recalled.floor.max(offer.recorded);
                 recalled.moved_to.extend(offer.moved_to.iter().cloned());
-                collection.note_offer(host, offer);
+                collection.note_offer(route, offer);
             } else {
-                failed.insert(host, machine);
+                failed.insert(route);
             }
             if awaited.is_empty() {
-                is_lacking = collection.latest_on(self.machines.values()) < lacked
-                    || !self.noted.is_subset(&recalled.answered);
+                is_lacking =
+                    collection.latest_on(|_| true) < lacked || !self.noted.is_subset(&recalled.answered);
             }
         }
         (collection, recalled)
@@ -330,9 +344,11 @@ pub(super) struct Recalled {
     pub floor: Time,
     /// The latest checkpoint of which they have every file.
     whole: Time,
-    answered: BTreeSet<String>,
-    /// The machines that their [notes](ForwardingNote) name.
-    moved_to: BTreeSet<String>,
-    /// Those on which no host of the run is left.
-    pub stopped: Vec<String>,
+    answered: Places,
+    /// Those of them that have synced a note of this move.
+    told: Places,
+    /// The places that their earlier [notes](ForwardingNote) name.
+    moved_to: Places,
+    /// The machines on which no host of the run is left.
+    pub stopped: BTreeSet<String>,
 }

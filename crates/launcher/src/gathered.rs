@@ -46,11 +46,12 @@ impl Gathered {
         self.in_hosts_folders().is_some_and(|(found, _)| found.commit.time() >= time)
     }
 
-    /// The latest checkpoint on this disk: one that has been gathered, or if the hosts `may_lack_folders`, one in theirs.
-    pub fn inherit(&mut self, may_lack_folders: bool) -> Option<Holdings> {
+    /// The latest checkpoint on this disk: one that has been gathered, or one in the hosts' folders, which
+    /// their machines may no longer see.
+    pub fn inherit(&mut self) -> Option<Holdings> {
         let place = self.folder.exists().then(|| Stores::in_folder(&self.folder).ok()).flatten();
         let gathered = place.and_then(|place| Some((Holdings::latest_in(&place)?, place)));
-        let local = may_lack_folders.then(|| self.in_hosts_folders()).flatten();
+        let local = self.in_hosts_folders();
         let (found, place) =
             local.into_iter().chain(gathered).max_by_key(|(found, _)| found.commit.time())?;
         self.place = Some(place);

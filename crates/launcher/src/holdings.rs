@@ -9,6 +9,7 @@ use warpsim_catalog::Commit;
 use warpsim_model::Time;
 use warpsim_store::FileId;
 
+use super::place::Places;
 use crate::records::Stores;
 
 /// What a host and its launcher say about a checkpoint's files, whichever way those go.
@@ -37,8 +38,10 @@ pub(super) struct Offer {
     pub files: BTreeSet<FileId>,
     /// The time of its last record, whether or not it has files of that.
     pub recorded: Time,
-    /// The machines on which the run has gone on, if the launcher may not know of them.
-    pub moved_to: BTreeSet<String>,
+    /// Where the run has gone on, if the launcher may not know of that.
+    pub moved_to: Places,
+    /// Whether it has synced the note that it was left.
+    pub has_note: bool,
 }
 
 impl Offer {

@@ -22,7 +22,7 @@ use warpsim_store::{FileId, is_absent};
 use warpsim_transport::Secret;
 
 use super::checkpoint_transfer;
-use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
+use super::control_socket::{Caller, ControlSocket, Purpose, forward_stdio, stop_other_launches};
 use super::forwarding::{ForwardingNote, LatestRoster};
 use super::grace_period::GracePeriod;
 use super::holdings::Transfer;
@@ -133,6 +133,7 @@ fn serve(
     if was_removed {
         claim.note_removal()?;
     }
+    let listed = LatestRoster::new(out);
     let settings = claim.localise(settings);
     if settings.can_be_overtaken() {
         launchers.allow_for_overtaking();
@@ -142,10 +143,8 @@ fn serve(
     drop(starting);
     let name = saved_name(&settings.job);
     if !is_local && !config.launch.has_committed {
-        let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).machines;
-        unasked.retain(|it| {
-            !config.former_machines.contains(it) && hosts.0.iter().all(|host| host.name.as_str() != it)
-        });
+        let mut unasked = ForwardingNote::read(&out, &name, config.launch.floor).places;
+        unasked.retain(|place| !place.is_among(&config.known_places));
         if !unasked.is_empty() {
             launchers.broadcast(&HostMessage::Moved(unasked));
             return Err(Error::Other("the run has gone on on other machines".into()));
@@ -154,7 +153,10 @@ fn serve(
     let simulation = scenario::rebuild(&settings.job, models)?;
     if !is_local {
         let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| console::warn(&text));
-        stop_other_launches(&out, &secret);
+        if let Some(number) = stop_other_launches(&out, &secret, Purpose::MakeRoom(login.number)) {
+            launchers.broadcast(&HostMessage::Superseded(number));
+            return Err(Error::Other("a later start has this machine".into()));
+        }
     }
     let starting = warn_if_disk_is_slow(&out);
     let folder = Folder::open(&out, me)?;
@@ -163,7 +165,7 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let (host_count, listed) = (hosts.0.len() as u32, LatestRoster::default());
+    let host_count = hosts.0.len() as u32;
     listed.note(&hosts, &edits);
     let disk = || Stores::of_host(&folder, &settings.job);
     let mut unread = io::Cursor::default();
@@ -253,9 +255,10 @@ fn serve(
     if matches!(ending, Ending::Left(_)) && !is_local {
         // A disk that is full or failing may be why it leaves.
         let after = last_recorded(folder.path(), &name).unwrap_or(config.launch.floor);
-        if let Err(why) = (ForwardingNote { after, machines: listed.machines() }).leave(&out, &name) {
-            launchers.broadcast(&HostMessage::Text(format!("it can't note where the run has gone: {why}")));
-        }
+        launchers.broadcast(&match (ForwardingNote { after, places: listed.places() }).leave(&out, &name) {
+            Ok(()) => HostMessage::Noted,
+            Err(why) => HostMessage::Text(format!("it can't note where the run has gone: {why}")),
+        });
     }
     // A local launcher reads the checkpoint for itself.
     if let (Ending::Reached(commit), false) = (&ending, is_local) {
@@ -406,11 +409,23 @@ impl RequestHandler {
         self.stop_handle.stop();
     }
 
-    /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
+    /// Serves a new launcher with the same flags. For a later one with others, this host stops to make room.
     fn attach(&self, mut caller: Caller, secret: &Secret) {
+        let latest = self.starts().latest;
+        let login = match caller.purpose {
+            Some(Purpose::Recall(by)) if !latest.is_before(by) => return drop(writeln!(caller.output)),
+            Some(Purpose::Attach(Login { number, .. }) | Purpose::MakeRoom(number))
+                if caller.secret != *secret && number.is_before(latest) =>
+            {
+                let refusal = protocol::encode(&HostMessage::Superseded(latest.number));
+                return drop(caller.output.write_all(refusal.as_bytes()));
+            }
+            Some(Purpose::Attach(login)) => Some(login),
+            _ => None,
+        };
         // A new login has missed what was sent so far, and the old one may never read the rest. All of it is on the disk, for the
         // host that the new one starts.
-        if self.only_sends_files.load(Relaxed) && (caller.login.is_some() || caller.secret != *secret) {
+        if self.only_sends_files.load(Relaxed) && (login.is_some() || caller.secret != *secret) {
             std::process::exit(0);
         }
         let mut starts = self.starts();
@@ -421,7 +436,7 @@ impl RequestHandler {
             return self.stop(&mut starts);
         }
         // Any answer tells a host of this launch that there is nothing to stop here.
-        let Some(login) = caller.login else { return drop(writeln!(caller.output)) };
+        let Some(login) = login else { return drop(writeln!(caller.output)) };
         if starts.note_heard(login, Instant::now()) {
             self.launchers.forget_last_commit();
             self.grace_period.withdraw_extension();

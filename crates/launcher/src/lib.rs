@@ -10,7 +10,8 @@
 //! | showing their lines | `lines`, `recorder`, `link_lag`, `waits` |
 //! | ending the run | `endings`, `download`, `gathering`, `collection`, `gathered`, `signals`, `shutdown` |
 //! | a host's side | `host_side`, `starts`, `subscribers`, `control_socket`, `grace_period`, `checkpoint_transfer` |
-//! | asking machines before hosts start | `trial_login`, `former_machines`, `logins`, `query_side` |
+//! | asking machines before hosts start | `trial_login`, `former_machines`, `recall`, `logins`, `query_side` |
+//! | knowing where the run has been | `place`, `machine_list`, `forwarding`, `courier` |
 //! | both sides | `protocol`, `holdings` |
 
 #![allow(missing_docs, reason = "only what the `warpsim` crate exports is for users")]
@@ -18,6 +19,7 @@
 mod checkpoint_transfer;
 mod collection;
 mod control_socket;
+mod courier;
 mod download;
 mod endings;
 mod failures;
@@ -37,9 +39,11 @@ mod link_lag;
 mod logins;
 mod machine_list;
 mod outage;
+mod place;
 mod process;
 mod protocol;
 mod query_side;
+mod recall;
 mod recorder;
 mod restarts;
 mod shutdown;
@@ -56,11 +60,12 @@ mod trial_login;
 mod waits;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use collection::Collection;
+use courier::Courier;
 use failures::{LeaderFailures, Refusals};
 pub use fleet::{Fleet, has_launched};
 pub use former_machines::fetch_last_checkpoint;
@@ -71,19 +76,23 @@ pub use host_side::run_host;
 use hosts_file::HostsFile;
 pub use kept_command::KeptCommand;
 use leftovers::Leftovers;
+use lines::HeldBack;
 pub use logins::BUILD_COMMAND;
 use outage::OutageTimer;
+use place::Places;
 pub use process::Process;
 use process::{POLL_INTERVAL, ProcessEvent};
 use protocol::{HostConfig, HostMessage};
 pub use protocol::{MARK, decode, encode};
 pub use query_side::answer_query;
+use recall::Asker;
 use recorder::Recorder;
+use starts::StartNumber;
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::CommitDelta;
 use warpsim_cluster::{
-    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch,
+    Error, Launch, LauncherId, Settings, Status, StatusEvent, admit_start, note_first_launch, saved_name,
 };
 use warpsim_command::{
     arguments, claim, console, directory, display, failure, host, launched_hosts, overwrite, overwrite_order,
@@ -110,6 +119,9 @@ struct Launcher<'a> {
     fleet: Fleet,
     claim: &'a Claim,
     out: &'a Path,
+    /// The path that its hosts are given.
+    hosts_out: PathBuf,
+    number: StartNumber,
     display: &'a mut Display,
     /// One for each host.
     supervisors: Vec<Supervisor>,
@@ -131,8 +143,9 @@ struct Launcher<'a> {
     /// The last floor that the user has been told that the hosts are behind.
     said_behind: Time,
     until: Option<Time>,
-    /// A commit that is to be shown once it is recorded.
-    held_back: Option<CommitDelta>,
+    held_back: Option<HeldBack>,
+    /// How long the last commit was held back.
+    recording_took: Duration,
     /// Whether another start of the run can overtake this one's hosts.
     can_be_overtaken: bool,
     partial_result: Parts,
@@ -159,8 +172,8 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
-    /// The machines that a host's note has named.
-    moved_to: BTreeSet<String>,
+    /// The places that a host's note has named.
+    moved_to: Places,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -193,7 +206,7 @@ fn launch_hosts(
     claim: &Claim,
     display: &mut Display,
     launch: Instant,
-    moved_to: &mut BTreeSet<String>,
+    moved_to: &mut Places,
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
@@ -208,20 +221,18 @@ fn launch_hosts(
     let mut recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings, id)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.synced().max(recorder.hosts_floor));
-    let (mut gathered, mut recalled, mut _lock) = (None, Recalled::default(), None);
+    let (mut gathered, mut recalled, mut _lock, mut _courier) = (None, Recalled::default(), None, None);
     if let Some(recorder) = &mut recorder {
         (config.memory, config.overwrite) = (recorder.remembered.clone(), claim.overwrite.clone());
         // The former machines' later commit must not pass for a sign that this folder was removed.
         admit_start(out, config.settings.options.until, floor)?;
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
-        let has_run_here = recorder.hosts_floor > recorder.synced();
-        (recalled, _lock) = find_checkpoint(
-            (&fleet, &mut config),
-            (out, recorder),
-            (floor, has_run_here),
-            (gathered, moved_to),
-            &signals,
-        )?;
+        config.number = StartNumber::draw(id.run, &recorder.folder, 0)?;
+        let asker =
+            Asker { fleet: fleet.clone(), name: saved_name(&config.settings.job), number: config.number };
+        (recalled, _lock) =
+            find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, moved_to), &signals)?;
+        _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);
     }
     let floor = floor.max(recalled.floor);
     config.launch.floor = floor;
@@ -231,6 +242,8 @@ fn launch_hosts(
         note_first_launch(out, until).while_(format_args!("writing in {}", out.display()))?;
     }
     let mut launcher = Launcher {
+        hosts_out: config.settings.out.clone(),
+        number: config.number,
         recorder,
         gathered,
         floor,
@@ -305,6 +318,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         gathered: None,
         memory: Default::default(),
         start: warpsim_transport::random(),
+        number: StartNumber::default(),
         secret: launch_secret,
         run_secret: secret,
         is_local,
@@ -313,7 +327,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path, id: LauncherId) ->
         age: Duration::ZERO,
         cpu: Usage::own_cpu(),
         processor_times: ProcessorTimes::new(),
-        former_machines: BTreeSet::new(),
+        known_places: Places::new(),
         only_stop: false,
         overwrite: Default::default(),
         launch: Launch { name, run, copy_of: id.copy_of.filter(|_| !is_local), ..Launch::default() },
@@ -329,6 +343,8 @@ impl<'a> Launcher<'a> {
             fleet,
             claim,
             out: &claim.out,
+            hosts_out: PathBuf::new(),
+            number: StartNumber::default(),
             display,
             events,
             event_sender: sender,
@@ -343,6 +359,7 @@ impl<'a> Launcher<'a> {
             said_behind: Time::ZERO,
             until: None,
             held_back: None,
+            recording_took: Duration::ZERO,
             can_be_overtaken: false,
             partial_result: Parts::default(),
             gathered: None,
@@ -375,6 +392,7 @@ impl<'a> Launcher<'a> {
             (config.age, config.launch.floor) = (launch.elapsed(), config.launch.floor.max(self.floor()));
             // `--take-over` is used up by the first commit, so a host that is started again must not have it.
             config.settings.takes_over &= self.last_commit.is_none();
+            config.number = self.number;
             config.launch.has_committed = self.last_commit.is_some();
             if self.last_commit.is_some() {
                 config.gathered = None;
@@ -459,10 +477,14 @@ impl<'a> Launcher<'a> {
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
                 }
-                ProcessEvent::Message(HostMessage::Moved(machines)) if self.last_commit.is_none() => {
-                    self.moved_to = machines;
+                ProcessEvent::Message(HostMessage::Moved(places)) if self.last_commit.is_none() => {
+                    self.moved_to = places;
                     return Err(Error::Other("the run has gone on on other machines".into()).into());
                 }
+                ProcessEvent::Message(HostMessage::Noted) => {
+                    self.recorder.iter().for_each(|recorder| recorder.note_told([self.place_of(host)]))
+                }
+                ProcessEvent::Message(HostMessage::Superseded(number)) => self.on_superseded(number)?,
                 ProcessEvent::Message(HostMessage::Heartbeat) => {
                     let supervisor = &self.supervisors[host.index()];
                     supervisor.send(&self.answer_to_heartbeat());

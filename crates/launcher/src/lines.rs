@@ -9,11 +9,19 @@ use warpsim_recovery::{Announcement, HostId, timeouts};
 
 use super::Launcher;
 use super::failures::LeaderFailures;
+use super::place::{Place, Places};
 use super::recorder::Recorder;
 use super::supervisor::Supervisor;
 
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A commit that is to be shown once it is recorded, unless that is after its `end`.
+pub(super) struct HeldBack {
+    pub commit: CommitDelta,
+    pub since: Instant,
+    pub end: Option<Instant>,
+}
 
 impl Launcher<'_> {
     pub(super) fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
@@ -48,7 +56,8 @@ impl Launcher<'_> {
                 {
                     self.show_start(host, started.clone());
                 }
-                self.show_commit(host, commit)
+                let end = self.supervisors[host.index()].fresh_until().unwrap_or_else(Instant::now);
+                self.show_commit(host, commit, self.can_be_overtaken.then_some(end))
             }
             Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
             status => self.display.show(status),
@@ -76,7 +85,7 @@ impl Launcher<'_> {
     /// Whether what a host has just said may have been held up, here or on its way.
     pub(super) fn may_be_old(&self, host: HostId) -> bool {
         crate::console::await_room();
-        self.can_be_overtaken && self.supervisors[host.index()].is_behind()
+        self.can_be_overtaken && self.supervisors[host.index()].fresh_until().is_none()
     }
 
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
@@ -153,9 +162,9 @@ impl Launcher<'_> {
         commit.time() >= self.floor && Some(commit.time()) > self.last_commit
     }
 
-    /// The hosts that have made a commit which this one announces, with their machines, unless they have handed over since. An earlier
+    /// The places of the hosts that have made a commit which this one announces, unless they have handed over since. An earlier
     /// launcher may have added some that this one has yet to hear of.
-    fn members_beside(&self, announcer: HostId) -> Option<Vec<(String, HostId)>> {
+    fn members_beside(&self, announcer: HostId) -> Option<Places> {
         let members = self.starts.iter().rev().find_map(|(_, start)| match start {
             Announcement::Started { roster, .. } => {
                 Some(Vec::from_iter(roster.iter().map(|it| it.0))).filter(|it| it.contains(&announcer))
@@ -164,24 +173,34 @@ impl Launcher<'_> {
         })?;
         let hosts =
             members.iter().map(|host| self.supervisors.get(host.index())).collect::<Option<Vec<_>>>()?;
-        let machine = |it: &Supervisor| (self.fleet.hosts[it.host].name.as_str().to_owned(), it.host);
-        Some(hosts.into_iter().filter(|it| !it.has_handed_over).map(machine).collect())
+        Some(hosts.into_iter().filter(|it| !it.has_handed_over).map(|it| self.place_of(it.host)).collect())
     }
 
-    /// Records a commit and then shows it, unless a later one has been shown already.
-    pub(super) fn show_commit(&mut self, announcer: HostId, commit: CommitDelta) {
+    pub(super) fn place_of(&self, host: HostId) -> Place {
+        Place::of_host(self.fleet.hosts[host].name.as_str(), host, &self.hosts_out).by(self.fleet.template())
+    }
+
+    /// Records a commit and then shows it, unless a later one has been shown already, or the record takes until another start may
+    /// have overtaken it. A disk that is always slow must not silence the run, so it gets twice the time that it took before.
+    pub(super) fn show_commit(
+        &mut self,
+        announcer: HostId,
+        commit: CommitDelta,
+        fresh_until: Option<Instant>,
+    ) {
         if self.is_news(&commit) {
             // Lines keep their order while the disk is well. One that is not must not hold up all else.
             let members = self.members_beside(announcer);
             let is_well = self.recorder.as_ref().is_none_or(|recorder| recorder.record(&commit, members));
-            self.held_back = Some(commit);
+            let end = fresh_until.map(|end| end + 2 * self.recording_took);
+            self.held_back = Some(HeldBack { commit, since: Instant::now(), end });
             self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }
     }
 
     /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
     pub(super) fn release_commit(&mut self, wait: Duration) -> bool {
-        let Some(time) = self.held_back.as_ref().map(CommitDelta::time) else { return true };
+        let Some(time) = self.held_back.as_ref().map(|held| held.commit.time()) else { return true };
         let warn = |text: &str| self.display.warn(text);
         let is_recorded = match &mut self.recorder {
             Some(recorder) => recorder.await_sync(time, wait, warn),
@@ -190,13 +209,17 @@ impl Launcher<'_> {
         if is_recorded {
             self.raise_floor();
         }
-        if let Some(commit) = self.held_back.take_if(|_| is_recorded).filter(|_| time >= self.floor) {
+        let Some(HeldBack { commit, since, end }) = self.held_back.take_if(|_| is_recorded) else {
+            return false;
+        };
+        self.recording_took = since.elapsed();
+        if time >= self.floor && end.is_none_or(|end| Instant::now() <= end) {
             self.last_commit = Some(time);
             self.has_caught_up = true;
             self.outage.reset();
             self.display.commit(time, commit.totals);
             self.preemption.observe(&Status::Announcement(Announcement::Commit(commit)));
         }
-        is_recorded
+        true
     }
 }

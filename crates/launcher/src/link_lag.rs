@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use warpsim_recovery::timeouts;
+
 /// Pings wait in the link until the host reads them. They are so frequent that the last of those is fresh.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A link has stalled once its lag is this long. It has caught up once that is down to [`JITTER`], or has been shorter for as long.
@@ -33,6 +35,8 @@ pub(super) struct LinkLag {
     lag: Duration,
     /// While it has not caught up: when the first stall ended, or the last that was longer than [`SETTLED`], and when the lag was last that long.
     stall: Option<(Instant, Instant)>,
+    /// Since when every message has come too late to be shown.
+    late_since: Option<Instant>,
 }
 
 impl LinkLag {
@@ -67,6 +71,7 @@ impl LinkLag {
         let Some((last_clock, came)) = self.last_clock.replace((hosts_clock, now)) else { return };
         let (at_host, here) = (hosts_clock.saturating_sub(last_clock), now - came);
         self.lag = (self.lag + here).saturating_sub(at_host);
+        self.late_since = (self.lag > timeouts::LEASE).then(|| self.late_since.unwrap_or(now));
         if self.lag > STALLED {
             let ended = self.stall.filter(|_| here <= at_host + SETTLED).map_or(now, |(ended, _)| ended);
             self.stall = Some((ended, now));
@@ -89,10 +94,18 @@ impl LinkLag {
     }
 
     /// Whether the message that has come after the last clock may be old.
-    pub fn is_behind(&self, now: Instant) -> bool {
+    fn is_behind(&self, now: Instant) -> bool {
         !self.is_measured
             || self.stall.is_some()
             || self.last_clock.is_some_and(|(_, came)| self.lag + (now - came) > STALLED)
+    }
+
+    /// Until when a time in that message may be shown, if it still may. A start that overtakes this one waits for a lease.
+    pub fn fresh_until(&self, now: Instant) -> Option<Instant> {
+        let came = self.last_clock.map_or(now, |(_, came)| came);
+        let is_always_late = self.late_since.is_some_and(|since| came - since > SETTLED);
+        let end = (came + if is_always_late { STALLED } else { timeouts::LEASE }).checked_sub(self.lag)?;
+        (now <= end && !self.is_behind(now)).then_some(end)
     }
 }
 
@@ -120,6 +133,26 @@ mod tests {
         link.note_clock(sent - began, came);
         link.note_pong(number, came);
         link.is_behind(came)
+    }
+
+    #[test]
+    fn no_message_is_shown_once_another_start_need_no_longer_wait_for_it() {
+        let (began, mut link) = (Instant::now(), LinkLag { is_measured: true, ..LinkLag::default() });
+        let [early, late] = [timeouts::LEASE / 2, timeouts::LEASE * 11 / 10].map(|lag| began + lag);
+        [began, early].into_iter().for_each(|now| link.note_clock(Duration::ZERO, now));
+        assert_eq!([early, late].map(|now| link.fresh_until(now).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn a_link_that_has_become_a_little_slower_for_good_is_not_silenced() {
+        let (began, mut link) = (Instant::now(), LinkLag { is_measured: true, ..LinkLag::default() });
+        link.note_clock(Duration::ZERO, began);
+        let are_shown = [1, 4, 7].map(|sent| {
+            let came = began + Duration::from_secs(sent + 1);
+            link.note_clock(Duration::from_secs(sent), came);
+            link.fresh_until(came).is_some()
+        });
+        assert_eq!(are_shown, [false, false, true]);
     }
 
     #[test]

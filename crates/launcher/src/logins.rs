@@ -1,6 +1,7 @@
-//! Putting one [`Query`] to many machines. Each first names its build, and is sent nothing unless that is the launcher's.
+//! Putting a [`Query`](super::protocol::Query) to many machines. Each first names its build, and is sent nothing unless that is the launcher's.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -8,9 +9,8 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::build_hash;
 use warpsim_recovery::HostId;
 
-use super::fleet::Fleet;
 use super::process::{POLL_INTERVAL, Process};
-use super::protocol::{Query, decode, encode};
+use super::protocol::decode;
 
 pub const BUILD_COMMAND: &str = "name-build";
 const TO_DIE: Duration = Duration::from_secs(2);
@@ -18,10 +18,12 @@ const TO_DIE: Duration = Duration::from_secs(2);
 /// A line of a login, or `None` at the end of its standard output.
 type Line = (HostId, Option<String>);
 
+/// The command that runs the program on a machine, [for a shell](super::Fleet::program_on) or not, and the line of its query.
+type Call<'f> = dyn Fn(HostId, bool) -> (Command, Arc<str>) + 'f;
+
 /// Their commands are killed when it is dropped.
 pub(super) struct Logins<'f> {
-    fleet: &'f Fleet,
-    query: Arc<str>,
+    call: Box<Call<'f>>,
     open: BTreeMap<HostId, Login>,
     ended: Vec<Process>,
     /// Those whose end has yet to be reported, each with its reason.
@@ -31,7 +33,7 @@ pub(super) struct Logins<'f> {
 }
 
 struct Login {
-    machine: String,
+    query: Arc<str>,
     is_for_shell: bool,
     process: Process,
     has_query: bool,
@@ -40,21 +42,21 @@ struct Login {
 }
 
 impl<'f> Logins<'f> {
-    pub fn open<'m>(fleet: &'f Fleet, hosts: impl Iterator<Item = (HostId, &'m str)>, query: &Query) -> Self {
+    pub fn open(count: usize, call: impl Fn(HostId, bool) -> (Command, Arc<str>) + 'f) -> Self {
         // Answers may be files, which must not pile up in memory.
         let ((sender, lines), (open, ended, failures)) = (mpsc::sync_channel(0), Default::default());
-        let mut logins = Self { fleet, query: encode(query).into(), open, ended, failures, sender, lines };
-        hosts.for_each(|(host, machine)| logins.add(host, machine));
+        let mut logins = Self { call: Box::new(call), open, ended, failures, sender, lines };
+        (0..count as u32).for_each(|host| logins.add(HostId(host)));
         logins
     }
 
-    pub fn add(&mut self, host: HostId, machine: &str) {
+    pub fn add(&mut self, host: HostId) {
         self.ended.retain_mut(|process| process.exit_status().is_none());
-        self.log_in(host, machine.into(), true, "no answer came".into())
+        self.log_in(host, true, "no answer came".into())
     }
 
-    fn log_in(&mut self, host: HostId, machine: String, is_for_shell: bool, why: String) {
-        let mut command = self.fleet.program_at((host, &machine), is_for_shell);
+    fn log_in(&mut self, host: HostId, is_for_shell: bool, why: String) {
+        let (mut command, query) = (self.call)(host, is_for_shell);
         command.arg(BUILD_COMMAND);
         let (program, sender) = (command.get_program().to_owned(), self.sender.clone());
         let [on_output, on_error] = [sender.clone(), sender.clone()].map(|sender| {
@@ -62,7 +64,7 @@ impl<'f> Logins<'f> {
         });
         match Process::with_readers(command, on_output, on_error, move || _ = sender.send((host, None))) {
             Ok(process) => {
-                _ = self.open.insert(host, Login { machine, is_for_shell, process, has_query: false, why })
+                _ = self.open.insert(host, Login { query, is_for_shell, process, has_query: false, why })
             }
             Err(error) => self.failures.push((host, format!("can't run {program:?}: {error}"))),
         }
@@ -91,13 +93,13 @@ impl<'f> Logins<'f> {
             return None;
         };
         let Some(line) = line else {
-            let Login { machine, is_for_shell, process, has_query, why } = self.open.remove(&host)?;
+            let Login { is_for_shell, process, has_query, why, .. } = self.open.remove(&host)?;
             self.ended.push(process);
             if has_query || !is_for_shell {
                 return Some((host, Err(why)));
             }
             // There is no telling whether a shell reads the command.
-            self.log_in(host, machine, false, why);
+            self.log_in(host, false, why);
             return None;
         };
         let login = self.open.get_mut(&host)?;
@@ -109,7 +111,7 @@ impl<'f> Logins<'f> {
         match decode::<String>(&line) {
             Some(build) if build_hash().is_ok_and(|own| own == build) => {
                 login.has_query = true;
-                login.process.send(self.query.clone());
+                login.process.send(login.query.clone());
             }
             Some(_) => {
                 self.ended.extend(self.open.remove(&host).map(|login| login.process));

@@ -1,23 +1,24 @@
-//! The launcher's list of the machines that may have the run's last commit. Hosts commit and prune without their launcher. So a
-//! machine is written down before it is given anything, and struck out only once a commit without it is recorded.
+//! The launcher's list of the places that may have the run's last commit. Hosts commit and prune without their launcher. So a
+//! place is written down before it is given anything. It is struck out only once a commit without it is recorded, and is then
+//! still [owed](super::courier) a note until it has one.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::io::{self, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{HostId, RunId};
+use warpsim_catalog::RunId;
+use warpsim_model::Time;
 use warpsim_recovery::COPIES;
 use warpsim_run_folder::write_privately;
 use warpsim_store::own;
-use warpsim_transport::HostName;
 
 use super::fleet::Fleet;
 use super::forwarding::listed;
+use super::place::{Place, Places, machines_of};
 use super::protocol::HostConfig;
 
 /// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
@@ -25,98 +26,145 @@ const FILE: &str = "machines.json";
 /// No number of machines has all copies of a file that is in a store.
 pub(super) const IN_STORE: usize = usize::MAX;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MachineList {
-    /// The id of the launcher that has written all of it, if one has. A copy of its folder has another.
+    /// The id of the launcher that has written it. A copy of its folder has another.
     pub launcher: Option<RunId>,
-    /// The fewest of them that may have all copies of a file, or [`IN_STORE`].
+    /// The fewest machines that may have all copies of a file, or [`IN_STORE`].
     pub copies: usize,
-    /// Each with a number of its own: that of one of its hosts, unless a later machine has taken it.
-    pub machines: BTreeMap<String, HostId>,
-    /// The words of its `--launch`. A Slurm job has none.
-    pub template: Option<Vec<String>>,
+    pub places: Places,
+    /// Those that have been struck out and have no note, and the last commit at which any was.
+    pub owed: Places,
+    pub struck_at: Time,
     /// Those that only a [note](super::forwarding) has named. Nothing tells how far they have come.
     #[serde(skip)]
-    pub noted: BTreeSet<String>,
+    pub noted: Places,
 }
 
 impl MachineList {
     /// The hosts that are listed now.
     pub fn of(fleet: &Fleet, config: &HostConfig) -> Self {
-        let machines = listed(&config.hosts, &config.edits);
-        Self {
-            launcher: config.launch.run,
-            copies: config.settings.store.as_ref().map_or(machines.len().clamp(1, COPIES), |_| IN_STORE),
-            machines,
-            template: fleet.template().map(Vec::from),
-            noted: BTreeSet::new(),
-        }
+        let hosts = listed(&config.hosts, &config.edits, &config.settings.out);
+        let places = Places::from_iter(hosts.iter().map(|place| place.by(fleet.template())));
+        let copies = machines_of(&places).len().clamp(1, COPIES);
+        let copies = config.settings.store.as_ref().map_or(copies, |_| IN_STORE);
+        Self { launcher: config.launch.run, copies, places, ..Self::default() }
     }
 
-    pub fn read(records: &Path) -> Option<Self> {
+    /// It has its logins only if this `launcher` has written it, where nobody else can. Whoever else could have would choose
+    /// a command for this user to run.
+    pub fn read(records: &Path, launcher: Option<RunId>) -> Option<Self> {
         let file = own::open(&records.join(FILE)).ok()?;
         let mut list: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
-        // Whoever could have written the file would choose a command for this user to run.
         let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
-        list.template.take_if(|_| !file.metadata().is_ok_and(is_private));
-        list.machines.retain(|machine, _| is_name(machine));
+        let is_own = launcher.is_some() && list.launcher == launcher && file.metadata().is_ok_and(is_private);
+        for places in [&mut list.places, &mut list.owed] {
+            places.retain(Place::is_well_named);
+            if !is_own {
+                *places = places.iter().map(Place::without_template).collect();
+            }
+        }
         Some(list)
     }
 
-    /// Adds those that it lacks.
-    pub fn add(&mut self, machines: impl IntoIterator<Item = (String, HostId)>) {
-        let mut taken = BTreeSet::from_iter(self.machines.values().copied());
-        for (machine, wanted) in machines.into_iter().filter(|(machine, _)| is_name(machine)) {
-            let next = HostId(taken.last().map_or(0, |last| last.0 + 1));
-            let number = if taken.contains(&wanted) { next } else { wanted };
-            taken.insert(*self.machines.entry(machine).or_insert(number));
-        }
-    }
-
-    /// With those of an `earlier` list, any of which may have a later commit than this folder has recorded.
+    /// With the places of an `earlier` list, any of which may have a later commit than this folder has recorded.
     pub fn after(mut self, earlier: Option<Self>) -> Self {
         if let Some(earlier) = earlier {
-            self.launcher = self.launcher.filter(|&own| earlier.launcher == Some(own));
-            self.add(earlier.machines);
+            self.places.extend(earlier.places);
+            self.owed.extend(earlier.owed);
+            self.owed.retain(|place| !place.is_among(&self.places));
             self.copies = self.copies.min(earlier.copies);
-            self.template = self.template.or(earlier.template);
+            self.struck_at = self.struck_at.max(earlier.struck_at);
         }
         self
     }
-
-    fn write(&self, records: &Path) -> io::Result<()> {
-        write_privately(records, FILE, &serde_json::to_vec(self)?)
-    }
 }
 
-/// Machines become words of a command, and the list or an answer that names them may have come from anywhere.
-fn is_name(machine: &str) -> bool {
-    HostName::try_from(machine.to_owned()).is_ok()
-}
-
-/// The file, as a launcher and its recorder share it.
+/// The file, as a launcher, its recorder and its courier share it.
 #[derive(Clone)]
 pub(super) struct MachineFile {
     records: PathBuf,
-    /// How often machines have been written down.
+    /// How often places have been written down. It is held while the file changes.
     additions: Arc<Mutex<u64>>,
+    /// It is never held while the disk is waited for.
+    known: Arc<Mutex<Known>>,
+}
+
+#[derive(Default)]
+struct Known {
+    written: MachineList,
+    /// The places that have got their notes since they were last listed.
+    told: Places,
 }
 
 impl MachineFile {
     pub fn new(records: PathBuf) -> Self {
-        Self { records, additions: Arc::default() }
+        Self { records, additions: Arc::default(), known: Arc::default() }
     }
 
-    /// Adds these machines. Returns what [`strike_out`](Self::strike_out) needs, even if the disk fails.
-    pub fn write_down(&self, list: MachineList) -> (u64, io::Result<()>) {
-        let mut additions = self.additions.lock().unwrap_or_else(PoisonError::into_inner);
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, u64> {
+        self.additions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Adds the places that are `listed`, and the `former` ones. Returns what [`strike_out`](Self::strike_out) needs, even if the disk fails.
+    pub fn write_down(&self, listed: &MachineList, former: Option<MachineList>) -> (u64, io::Result<()>) {
+        let mut additions = self.lock();
         *additions += 1;
-        (*additions, list.after(MachineList::read(&self.records)).write(&self.records))
+        self.known().told.retain(|place| !place.is_among(&listed.places));
+        let found = MachineList::read(&self.records, listed.launcher);
+        (*additions, self.write(listed.clone().after(former).after(found)))
     }
 
-    /// Leaves only these machines, unless any has been written down since that many `additions`.
-    pub fn strike_out(&self, (additions, remaining): &(u64, MachineList)) -> io::Result<()> {
-        let now = self.additions.lock().unwrap_or_else(PoisonError::into_inner);
-        if *now == *additions { remaining.write(&self.records) } else { Ok(()) }
+    pub fn replace(&self, list: MachineList) -> io::Result<()> {
+        let _lock = self.lock();
+        self.write(list)
+    }
+
+    /// Leaves only these places at this `commit`, unless any has been written down since that many `additions`.
+    pub fn strike_out(&self, (additions, remaining): &(u64, MachineList), commit: Time) -> io::Result<()> {
+        let now = self.lock();
+        if *now != *additions {
+            return Ok(());
+        }
+        let found = MachineList::read(&self.records, remaining.launcher).unwrap_or_default();
+        // No later launch can reach the nodes of a Slurm job.
+        let has_login = |place: &Place| place.template.is_some();
+        let can_log_in = remaining.places.iter().any(has_login);
+        let is_owed = |it: &Place| !it.is_among(&remaining.places) && (can_log_in || has_login(it));
+        let owed = found.places.into_iter().chain(found.owed).filter(is_owed).collect();
+        self.write(MachineList { owed, struck_at: commit.max(found.struck_at), ..remaining.clone() })
+    }
+
+    /// Takes note that these places, which are no longer listed, have their notes.
+    pub fn note_told(&self, places: impl IntoIterator<Item = Place>) {
+        self.known().told.extend(places);
+    }
+
+    /// The list as it was last written, but for the debts that have been paid since.
+    pub fn last_written(&self) -> MachineList {
+        let Known { written, told } = &*self.known();
+        let owed = written.owed.iter().filter(|place| !place.is_among(told)).cloned().collect();
+        MachineList { owed, ..written.clone() }
+    }
+
+    /// Removes from the file the debts that have been paid.
+    pub fn settle(&self) -> io::Result<()> {
+        let (_lock, unpaid) = (self.lock(), self.last_written());
+        if unpaid.owed == self.known().written.owed {
+            return Ok(());
+        }
+        let found = MachineList::read(&self.records, unpaid.launcher);
+        self.write(MachineList { launcher: unpaid.launcher, ..found.unwrap_or(unpaid) })
+    }
+
+    fn write(&self, mut list: MachineList) -> io::Result<()> {
+        list.owed.retain(|place| !place.is_among(&self.known().told));
+        write_privately(&self.records, FILE, &serde_json::to_vec(&list)?)?;
+        self.known().written = list;
+        Ok(())
     }
 }

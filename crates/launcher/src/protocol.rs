@@ -1,7 +1,6 @@
 //! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,16 +12,16 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_catalog::RunId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Ending, Memory, ProcessorTimes};
+use warpsim_recovery::{Ending, Memory, ProcessorTimes};
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
 use super::forwarding::ForwardingNote;
 use super::holdings::{Holdings, Transfer};
-use super::starts::Login;
+use super::place::Places;
+use super::starts::{Login, StartNumber};
 use crate::overwrite_order::{FolderMark, Overwrite};
 use crate::partial::Contribution;
 use crate::preemption::StopSignal;
@@ -47,6 +46,7 @@ pub(super) struct HostConfig {
     pub edits: Edits,
     /// A random number, drawn anew each time a launcher starts. All that comes through this login is the word of that start.
     pub start: u64,
+    pub number: StartNumber,
     /// That of this launch, and that of the run, with which a guest may join.
     pub secret: Secret,
     pub run_secret: Secret,
@@ -67,8 +67,8 @@ pub(super) struct HostConfig {
     pub memory: Memory,
     /// A checkpoint on its disk that hosts may lack, and whether any machine that had it is no longer listed.
     pub gathered: Option<(Holdings, bool)>,
-    /// Those that the launcher knows the run to have had.
-    pub former_machines: BTreeSet<String>,
+    /// Those that the launcher knows the run to have, or to have had.
+    pub known_places: Places,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
     pub overwrite: Overwrite,
@@ -87,7 +87,7 @@ pub(super) enum Query {
         out: PathBuf,
         /// The [name](warpsim_cluster::saved_name) of its checkpoints' folders.
         name: String,
-        run: (AuthorityKind, RunId),
+        by: StartNumber,
         /// Where it goes on. A run on the launcher's own machine names none.
         note: ForwardingNote,
     },
@@ -128,8 +128,12 @@ pub(super) enum HostMessage {
     Pong(u64),
     /// About the files of the checkpoint that the run has stopped at, or is to resume from.
     Transfer(Transfer),
-    /// It takes no part, since its disk says that the run has gone on on these machines, which the launcher has not asked.
-    Moved(BTreeSet<String>),
+    /// It takes no part, since its disk says that the run has gone on in these places, which the launcher has not asked.
+    Moved(Places),
+    /// It leaves, and has synced a note of where the run has gone.
+    Noted,
+    /// It takes no part, since the machine has a host of a later start from the same folder, which has this number.
+    Superseded(u64),
 }
 
 pub fn encode(value: &impl Serialize) -> String {
@@ -142,7 +146,7 @@ pub fn decode<T: DeserializeOwned>(line: &str) -> Option<T> {
 
 impl HostConfig {
     pub fn login(&self) -> Login {
-        Login { start: self.start, only_stop: self.only_stop }
+        Login { start: self.start, number: self.number, only_stop: self.only_stop }
     }
 
     /// It is compressed, because it holds the scenario's files, and every host is sent a copy.

@@ -3,16 +3,15 @@
 use std::io;
 use std::path::Path;
 
-use warpsim_catalog::RunId;
-use warpsim_cluster::{Error, Folder, Settings, build_hash, remembered_in};
+use warpsim_cluster::{Error, Folder, Settings, build_hash};
 use warpsim_model::Time;
-use warpsim_recovery::{AuthorityKind, Memory};
 use warpsim_transport::Secret;
 
-use super::control_socket::stop_other_launches;
+use super::control_socket::{Purpose, stop_other_launches};
 use super::forwarding::{self, ForwardingNote};
 use super::holdings::{Offer, Transfer};
 use super::protocol::{Query, decode, encode};
+use super::starts::StartNumber;
 use crate::failure::{Failure, While};
 use crate::overwrite_order::FolderMark;
 use crate::records::{self, Stores};
@@ -29,13 +28,13 @@ pub fn answer_query() -> Result<(), Failure> {
             let keeps_checkpoints = order.is_none() || order != crate::set_aside::order_in(&settings.out);
             say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
-        Some(Query::Recall { out, name, run, note }) => {
-            let places = recall(&out, &name, run)?;
-            let moved_to = ForwardingNote::read(&out, &name, note.after).machines;
-            let offer = Offer { moved_to, ..Offer::of(&places, Time::ZERO) };
+        Some(Query::Recall { out, name, by, note }) => {
+            let places = recall(&out, &name, by)?;
+            let moved_to = ForwardingNote::read(&out, &name, note.after).places;
+            let offer = Offer::of(&places, Time::ZERO);
             // A disk that can't be written must still hand over its files.
-            _ = ForwardingNote { after: note.after.max(offer.recorded), ..note }.leave(&out, &name);
-            say(&Transfer::Offer(offer));
+            let left = ForwardingNote { after: note.after.max(offer.recorded), ..note }.leave(&out, &name);
+            say(&Transfer::Offer(Offer { moved_to, has_note: left.is_ok(), ..offer }));
             while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
                 files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
             }
@@ -65,14 +64,11 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
     Ok(!overwrite::has_run_of(&settings.out, &settings.job))
 }
 
-/// Stops the run's hosts, and opens their checkpoints. Hosts that have another id are another start's, which has taken the machine
+/// Stops the hosts of this launcher's earlier starts, and opens the checkpoints. Any other launcher's hosts have taken the machine
 /// over. They are left running, but their commits count like any others.
-fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> Result<Vec<Stores>, Failure> {
+fn recall(out: &Path, name: &str, by: StartNumber) -> Result<Vec<Stores>, Failure> {
     directory::require_own(out, &[directory::HOSTS])?;
-    let (folders, mut memory) = (Folder::all(out).while_("listing the hosts' folders")?, Memory::default());
-    folders.iter().for_each(|(_, folder)| memory.merge(&remembered_in(folder, name)));
-    if memory.run_under(authority) == Some(run) {
-        stop_other_launches(out, &Secret::generate());
-    }
-    Ok(forwarding::places(out, name).filter_map(|place| Stores::in_folder(&place).ok()).collect())
+    Folder::all(out).while_("listing the hosts' folders")?;
+    stop_other_launches(out, &Secret::generate(), Purpose::Recall(by));
+    Ok(forwarding::folders(out, name).filter_map(|folder| Stores::in_folder(&folder).ok()).collect())
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use warpsim_catalog::{Commit, CommitDelta, HostId};
+use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{
     Folder, LauncherId, LaunchersMemory, Settings, last_recorded, remembered_in, saved_name,
 };
@@ -18,6 +18,7 @@ use warpsim_runtime::start_thread;
 use warpsim_store::{Error, Store, is_absent, unless_absent};
 
 use super::machine_list::{IN_STORE, MachineFile, MachineList};
+use super::place::{Place, Places, machines_of};
 use crate::failure::{Failure, While};
 use crate::{console, directory, records};
 
@@ -46,7 +47,7 @@ async fn discard_damaged(store: &Store) {
 }
 
 pub(super) struct Recorder {
-    folder: PathBuf,
+    pub folder: PathBuf,
     next_look: Instant,
     commits: mpsc::Sender<(Commit, Option<(u64, MachineList)>)>,
     answers: mpsc::Receiver<Result<Time, String>>,
@@ -57,7 +58,7 @@ pub(super) struct Recorder {
     /// What the folder remembered of its authority then, and where to send what it is to remember by the next commit.
     pub remembered: Memory,
     notes: mpsc::Sender<Note>,
-    machines: MachineFile,
+    pub machines: MachineFile,
     /// The machines that are listed, as they were last written down.
     listed: Option<(u64, MachineList)>,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
@@ -101,7 +102,7 @@ impl Recorder {
             memory.update(&noted).map_err(|error| error.to_string())?;
             noted.clear();
             if let Some(news) = remaining.as_ref().filter(|_| *remaining != remained) {
-                list.strike_out(news).map_err(|error| error.to_string())?;
+                list.strike_out(news, commit.time()).map_err(|error| error.to_string())?;
                 remained.clone_from(remaining);
             }
             // If the folder is being removed, the next commit gives it the id again.
@@ -145,9 +146,15 @@ impl Recorder {
 
     /// Syncs the machines that are `listed` now, beside the `former` ones and any that are written down already.
     pub fn write_down(&mut self, listed: MachineList, former: Option<&MachineList>) -> Result<(), Failure> {
-        let (additions, written) = self.machines.write_down(listed.clone().after(former.cloned()));
+        let (additions, written) = self.machines.write_down(&listed, former.cloned());
         self.listed = Some((additions, listed));
         written.while_("writing down the run's machines")
+    }
+
+    /// Takes note that these places have their notes. One that is listed will need another when it is left.
+    pub fn note_told(&self, places: impl IntoIterator<Item = Place>) {
+        let is_listed = |it: &Place| self.listed.iter().any(|(_, list)| it.is_among(&list.places));
+        self.machines.note_told(places.into_iter().filter(|place| !is_listed(place)));
     }
 
     /// The time of the last commit that is recorded.
@@ -175,11 +182,11 @@ impl Recorder {
     ///
     /// The record is abridged, since a floor needs no rows.
     /// Once it is synced, all machines are struck out but those that are listed, and the commit's `members`, if those are known.
-    pub fn record(&self, commit: &CommitDelta, members: Option<Vec<(String, HostId)>>) -> bool {
+    pub fn record(&self, commit: &CommitDelta, members: Option<Places>) -> bool {
         let remaining = self.listed.clone().zip(members).map(|((additions, mut list), members)| {
-            let listed = list.machines.len();
-            list.add(members);
-            if list.machines.len() > listed && list.copies != IN_STORE {
+            let listed = machines_of(&list.places).len();
+            list.places.extend(members);
+            if machines_of(&list.places).len() > listed && list.copies != IN_STORE {
                 list.copies = 1;
             }
             (additions, list)

@@ -9,9 +9,13 @@ use warpsim_recovery::HostId;
 use warpsim_runtime::explain_refusal;
 
 use super::machine_list::MachineList;
+use super::place::Place;
 use super::protocol::{HostConfig, Update, encode};
+use super::recorder::Recorder;
+use super::starts::StartNumber;
 use super::supervisor::Supervisor;
 use super::{Launcher, POLL_INTERVAL};
+use crate::failure::Failure;
 
 impl Launcher<'_> {
     /// Has the hosts join and leave as the hosts file says, if that is to be read again.
@@ -23,8 +27,9 @@ impl Launcher<'_> {
             return;
         }
         self.fleet.hosts = config.hosts.clone();
-        let written =
-            self.recorder.as_mut().map(|it| it.write_down(MachineList::of(&self.fleet, config), None));
+        let listed = MachineList::of(&self.fleet, config);
+        config.known_places.extend(listed.places.iter().map(Place::without_template));
+        let written = self.recorder.as_mut().map(|it| it.write_down(listed, None));
         let launched = self.launched.as_mut().map(|launched| launched.add(&config.hosts));
         for failure in written.into_iter().chain(launched).filter_map(Result::err) {
             self.display.warn(&failure.to_string());
@@ -38,6 +43,20 @@ impl Launcher<'_> {
             supervisor.is_removed = config.edits.removed.contains(&supervisor.host);
             supervisor.send(&file.line);
         }
+    }
+
+    /// A host of a start with this `later` number has refused one of this launch. If the folder has given no such number, its
+    /// disk has been rolled back, and this start is the later one after all.
+    pub(super) fn on_superseded(&mut self, later: u64) -> Result<(), Failure> {
+        let Some(Recorder { folder, .. }) = self.recorder.as_ref().filter(|_| self.number.number < later)
+        else {
+            return Ok(());
+        };
+        if StartNumber::last_in(folder) > self.number.number {
+            self.is_taken_over = true;
+            return Err(Error::Stopped.into());
+        }
+        StartNumber::draw(self.number.launcher, folder, later).map(|number| self.number = number)
     }
 
     pub(super) fn answer_to_heartbeat(&self) -> Arc<str> {

@@ -138,9 +138,9 @@ impl Supervisor {
         }
     }
 
-    /// Whether the message that has just come may have been held up in the link.
-    pub fn is_behind(&self) -> bool {
-        self.state.link.is_behind(Instant::now())
+    /// See [`LinkLag::fresh_until`].
+    pub fn fresh_until(&self) -> Option<Instant> {
+        self.state.link.fresh_until(Instant::now())
     }
 
     /// See [`LinkLag::is_ending_old`].

@@ -1,6 +1,7 @@
 //! Finding out whether a launch can start its hosts, before anything is set aside for it, and undoing that if it fails all the same.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
@@ -11,7 +12,7 @@ use warpsim_recovery::timeouts::LISTENING;
 use super::Fleet;
 use super::kept_command::LOGIN_TIMEOUT;
 use super::logins::Logins;
-use super::protocol::Query;
+use super::protocol::{Query, encode};
 use crate::console;
 use crate::failure::{Failure, stopped_by_signal};
 use crate::overwrite_order::FolderMark;
@@ -64,7 +65,10 @@ impl Fleet {
     }
 
     fn ask_all(&self, query: &Query) -> Logins<'_> {
-        Logins::open(self, (0..).map(HostId).zip(self.hosts.0.iter().map(|host| host.name.as_str())), query)
+        let query = Arc::<str>::from(encode(query));
+        Logins::open(self.count_hosts(), move |host, is_for_shell| {
+            (self.program_on(host, is_for_shell), query.clone())
+        })
     }
 }
 

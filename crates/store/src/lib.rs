@@ -9,7 +9,7 @@
 //! kept/<time>-<epoch>                                       which files of such a checkpoint were here, for `verify`
 //! interrupted/<time>-<epoch>                                says that a sequential run has stopped at this checkpoint, at a signal
 //! epochs/<epoch>                                            says that this epoch is of the run that has this disk
-//! announced/<time>-<author>                                 in a shared store, says that a line of this time may be printed
+//! announced/<time>-<author>                                 under a run's id in a shared store, says that a line of this time may be printed
 //! holdings                                                  which files of its last commit this disk was given, for `verify`
 //! joined                                                    says that this disk's host has worked with others
 //! ```
@@ -39,5 +39,5 @@ pub use error::{DISK_IS_FULL, Error};
 pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};
 pub use hangs::Hangs;
-pub use shared::SharedStore;
+pub use shared::{LineMarks, SharedStore};
 pub use store::{Merging, PIECES_IN_A_PACK, Store};

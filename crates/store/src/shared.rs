@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! <the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>/
+//! <the scenario's fingerprint>/<the build's hash>/id-<the run's id>/announced/
 //! ```
 //!
 //! In a folder, the first of those ends with its user's number, since whoever owns a folder can move the parts in it. It
@@ -12,6 +13,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
+use warpsim_catalog::RunId;
+use warpsim_model::Time;
 
 use crate::error::explain;
 use crate::folder::{entries_of, make_folder_with};
@@ -75,14 +78,13 @@ impl SharedStore {
 
     /// The part of the run that has this name. It is made if need be, and must be the user's own.
     pub fn of_run(&self, run: &str) -> Result<Store, Error> {
-        let part = self.to_read(run);
-        if let Some(folder) = &part.folder {
-            own::make(folder)
-                .and_then(|()| own::require(folder, 1))
-                .and_then(|()| make_folder_with(folder, &[&name::FOLDERS[..], &[name::ANNOUNCED]].concat()))
-                .map_err(|error| explain(folder.display().to_string(), error.into()))?;
-        }
-        part.held()
+        make(self.to_read(run), &name::FOLDERS)
+    }
+
+    /// Where the run that has these ids marks its lines, whatever its name is.
+    pub fn marks_of(&self, ids: &BTreeSet<RunId>) -> Result<LineMarks, Error> {
+        let places = ids.iter().map(|id| make(self.0.part(&format!("id-{}", id.0)), &[name::ANNOUNCED]));
+        places.collect::<Result<_, _>>().map(LineMarks)
     }
 
     /// The same, to read from. It may not be there.
@@ -96,6 +98,31 @@ impl SharedStore {
         let names: BTreeSet<_> = self.0.parts().await?;
         Ok(names.iter().filter(is_run).map(|name| self.0.part(name)).collect())
     }
+}
+
+/// The times of the lines that a run's leaders are about to print, under each of its ids. Two starts that share any id see each other's.
+#[derive(Default)]
+pub struct LineMarks(Vec<Store>);
+
+impl LineMarks {
+    /// Notes that a leader is to print a line of this time, and once that is synced, lists all such notes. The earlier ones are then removed.
+    pub async fn announce(&self, time: Time, author: u64) -> Result<BTreeSet<(Time, u64)>, Error> {
+        let mut all = BTreeSet::new();
+        for place in &self.0 {
+            all.extend(place.announce(time, author).await?);
+        }
+        Ok(all)
+    }
+}
+
+fn make(part: Store, subfolders: &[&str]) -> Result<Store, Error> {
+    if let Some(folder) = &part.folder {
+        own::make(folder)
+            .and_then(|()| own::require(folder, 1))
+            .and_then(|()| make_folder_with(folder, subfolders))
+            .map_err(|error| explain(folder.display().to_string(), error.into()))?;
+    }
+    part.held()
 }
 
 /// A user's folder for a job. One that they own is theirs whatever its number, which containers within containers hide.

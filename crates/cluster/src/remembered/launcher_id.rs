@@ -36,7 +36,10 @@ fn marker_in(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("marker-{number}"))
 }
 
-/// What no copy of this file has. Not every file system knows when a file was made.
+/// What a copy of this file does not have, and what no change of its owner, mode or times touches.
+///
+/// Not every file system knows when a file was made. A backup that is put back there may get the very inodes that it had. It is then
+/// what a disk that has been rolled back is, and the run's machines tell it of later commits.
 fn provenance(out: &Path, file: &File, marker: &Path) -> io::Result<String> {
     let (file, marker) = (file.metadata()?, fs::symlink_metadata(marker)?);
     let folder = fs::metadata(Folder::of_launcher(out))?;
@@ -44,7 +47,7 @@ fn provenance(out: &Path, file: &File, marker: &Path) -> io::Result<String> {
         return Ok(format!("{file:?} {marker:?} {folder:?}"));
     }
     let secret = fs::metadata(Folder::launchers_secret(out))?;
-    Ok(format!("{} {} {}.{}", file.ino(), marker.ino(), secret.ctime(), secret.ctime_nsec()))
+    Ok(format!("{:?}", [file, marker, folder, secret].map(|it| it.ino())))
 }
 
 impl LauncherId {
@@ -135,8 +138,7 @@ mod tests {
 
     #[test]
     fn a_folder_keeps_its_id_if_it_is_linked_or_touched() {
-        let knows_births = fs::metadata(std::env::temp_dir()).unwrap().created().is_ok();
-        assert_eq!(is_kept("cp -al launcher old", "touch launcher/*; chmod -R u+r launcher"), knows_births);
+        assert!(is_kept("cp -al launcher old", "touch launcher/*; chmod -R u+r launcher"));
     }
 
     #[test]
@@ -151,8 +153,7 @@ mod tests {
         shell("sleep 0.05; cp -al original copy");
         assert!(LauncherId::read(&copy).is_none());
         (0..3).for_each(|_| LauncherId::draw(&copy).renew(&copy, "", Time::ZERO).unwrap());
-        let knows_births = fs::metadata(&root).unwrap().created().is_ok();
-        assert_eq!([&original, &copy].map(|out| LauncherId::read(out).is_some()), [knows_births, true]);
+        assert_eq!([&original, &copy].map(|out| LauncherId::read(out).is_some()), [true, true]);
         assert_eq!(fs::read_dir(Folder::of_launcher(&copy)).unwrap().count(), 3, "markers are left over");
     }
 }

@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use warpsim_catalog::{Commit, Retention, RunId};
 use warpsim_model::Time;
 use warpsim_recovery::{Action, Failure, Input, Plan};
-use warpsim_store::{Error, Store};
+use warpsim_store::{Error, LineMarks, Store};
 
 use crate::context::{Context, offload};
 use crate::storage::shared_store::{self, persist};
@@ -24,7 +24,7 @@ pub(crate) async fn serve(
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
     let (context, mut plan, mut search) = (&context, None, other_names::Search::default());
-    let (mut is_complete, mut run) = (false, RunId::default());
+    let (mut is_complete, mut run, mut marks) = (false, RunId::default(), LineMarks::default());
     // A damaged file would be linked again and again, so idle folders are looked into only once.
     let mut may_salvage = context.shared.is_none();
     let mut former_folders = None;
@@ -57,6 +57,7 @@ pub(crate) async fn serve(
                 search.update(context, shared, epoch, former).await;
                 let list = async {
                     let own = shared_store::own_ids(context, shared).await?;
+                    marks = shared_store::marks_of(context, &own).await?;
                     run = own.first().copied().unwrap_or_default();
                     let mut store = persist(context, || shared.inventory(notice)).await?;
                     store.recorded = own
@@ -70,8 +71,13 @@ pub(crate) async fn serve(
                 list.await.map_err(|error: Error| context.fail(error)).ok()
             }
             (Action::MarkStore(mark), Some(shared)) => {
-                Some(match shared_store::mark(context, shared, run, mark).await {
-                    Ok(marks) => Input::StoreMarked(mark, marks),
+                Some(match shared_store::mark(context, (shared, &marks), run, mark).await {
+                    Ok(found) => {
+                        if found.latest > mark.time {
+                            search.note_overtaken();
+                        }
+                        Input::StoreMarked(mark, found)
+                    }
                     Err(failure) => Input::Failed(mark.epoch, failure),
                 })
             }

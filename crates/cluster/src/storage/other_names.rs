@@ -32,12 +32,17 @@ pub(crate) struct Search {
     sought: Option<FormerNames>,
     /// The parts that could not be read, if one of them may be the run's own.
     unread: Vec<Store>,
-    /// Whether that one has answered since.
+    /// Whether that one has answered since, or another start has passed this one.
     has_news: Arc<AtomicBool>,
     retries: JoinSet<()>,
 }
 
 impl Search {
+    /// A start under another name may have the later checkpoint.
+    pub fn note_overtaken(&self) {
+        self.has_news.store(true, Relaxed);
+    }
+
     /// Looks before an epoch is planned. It does so again only if there is news of the run's past, since a recovery must be quick.
     pub async fn update(
         &mut self,

@@ -9,9 +9,9 @@ use tokio::time::{sleep, timeout};
 use warpsim_catalog::{Commit, PieceId, PieceRange, RunId};
 use warpsim_recovery::{Failure, Input, Mark, Marks, Plan, timeouts};
 use warpsim_runtime::Job;
-use warpsim_store::{Error, SharedStore, Store};
+use warpsim_store::{Error, LineMarks, SharedStore, Store};
 
-use crate::context::{Context, Event};
+use crate::context::{Context, Event, offload};
 use crate::{Settings, build_hash};
 
 /// What all runs of a job by this build have in the store at `url`.
@@ -107,25 +107,36 @@ pub(crate) async fn probe(context: &Context, store: &Store) {
     store.probe(warpsim_transport::random()).await;
 }
 
-/// The run's ids in its part of the store, which gets one if it has none. Two first starts at once may leave two.
+/// The run's ids in its part of the store, which gets one if it has none. Two first starts at once may leave two, and one
+/// of them then sees both.
 pub(crate) async fn own_ids(context: &Context, store: &Store) -> Result<BTreeSet<RunId>, Error> {
     let (ids, new) = (persist(context, || store.run_ids()).await?, RunId(warpsim_transport::random()));
     if !ids.is_empty() {
         return Ok(ids);
     }
-    persist(context, || store.add_run_id(new)).await.map(|()| [new].into())
+    persist(context, || store.add_run_id(new)).await?;
+    Ok(&persist(context, || store.run_ids()).await? | &[new].into())
+}
+
+/// Where the run marks its lines while it has these ids.
+pub(crate) async fn marks_of(context: &Context, ids: &BTreeSet<RunId>) -> Result<LineMarks, Error> {
+    let open = || {
+        let (all, ids) = (context.all_runs.clone(), ids.clone());
+        offload(move || all.map_or(Ok(LineMarks::default()), |all| all.marks_of(&ids)))
+    };
+    persist(context, open).await
 }
 
 /// Marks the time of a line that is to be printed, and tells what other leaders have marked. The store had this id when it was listed.
 pub(crate) async fn mark(
     context: &Context,
-    store: &Store,
+    (store, marks): (&Store, &LineMarks),
     run: RunId,
     Mark { time, author, .. }: Mark,
 ) -> Result<Marks, Failure> {
     let mut all = BTreeSet::new();
     context
-        .check_write(persist(context, || store.announce(time, author)).await.map(|listed| all = listed))?;
+        .check_write(persist(context, || marks.announce(time, author)).await.map(|listed| all = listed))?;
     // A bare mount point has the store's path, and none of its marks.
     if !persist(context, || store.has_run_id(run)).await.map_err(|error| context.fail(error))? {
         return Err(Failure::Transient("the run's id has vanished from the shared store".into()));

@@ -72,7 +72,8 @@ impl Authority for Etcd {
         let Plan { epoch: id, leader, members, .. } = &*epoch.plan.clone();
         let Some(state) = self.state.clone().filter(|state| state.epoch == *id) else {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
-            self.propose(Proposal::StartEpoch(*id, [*leader].into_iter().chain(others).collect()), cx);
+            let members = [*leader].into_iter().chain(others).collect();
+            self.propose(Proposal::StartEpoch(*id, members, self.former_ids.clone()), cx);
             return Err(Holdup::Pending);
         };
         // The epoch that was shut out may be of the absent hosts, or of another start, and may not know it yet. Another start
@@ -193,7 +194,7 @@ impl Etcd {
     fn propose(&mut self, proposal: Proposal, cx: &mut Context) {
         if self.may_propose(cx) {
             let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
-            if let Proposal::StartEpoch(epoch, _) = proposal {
+            if let Proposal::StartEpoch(epoch, ..) = proposal {
                 self.started = Some(epoch);
             }
             let (request, ..) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock, cx.now));

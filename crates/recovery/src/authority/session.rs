@@ -11,13 +11,13 @@ use super::hosts::{Disks, Launcher};
 use super::store::{Store, StoreAlone};
 use super::witnesses::Witnesses;
 use super::{Authority, Heard, Holdup, hosts, take_over};
-use crate::HostId;
 use crate::context::Context;
 use crate::epoch::{Epoch, Lessor, Standing};
 use crate::followers::Followers;
 use crate::host_names::name_some;
 use crate::message::{Latest, Status};
 use crate::past::AuthorityKind;
+use crate::{HostId, timeouts};
 
 pub(crate) struct Session {
     pub own: Box<dyn Authority + Send>,
@@ -30,6 +30,8 @@ pub(crate) struct Session {
     pub floor: Time,
     /// What the authority is waiting for, in words for the user.
     holdup: Option<String>,
+    /// The time from which its last epoch began, and since when it has known that.
+    found: (Time, Duration),
     /// Since when its hosts have been enough to read the authority, and have yet to.
     reading_since: Option<Duration>,
 }
@@ -59,6 +61,7 @@ impl Session {
             new_run: RunId(cx.out.unique()),
             witnesses: Witnesses::default(),
             floor: Time::ZERO,
+            found: Default::default(),
             holdup: None,
             reading_since: None,
         }
@@ -79,8 +82,27 @@ impl Session {
         self.holdup = if let Err(Holdup::Until(what)) = &outcome { Some(what.clone()) } else { None };
         let step = outcome.unwrap_or(Step::Nothing);
         epoch.lacks_lease = (!self.own.grants_lease(epoch, cx)).then_some(Lessor::Etcd);
+        if self.awaits_other_launchers(epoch, cx) {
+            epoch.lacks_lease.get_or_insert(if cx.config.shared_store {
+                Lessor::Store
+            } else {
+                Lessor::Etcd
+            });
+        }
         self.renew_store_lease(epoch, cx)
             .map_or_else(|later| Step::Overtaken(later, " in --store"), |()| step)
+    }
+
+    /// Hosts commit without waiting for their launcher, which may show a line a lease after it was sent. So a start that finds
+    /// another's commit in a store or an etcd waits that long before it names that time.
+    fn awaits_other_launchers(&mut self, epoch: &Epoch, cx: &Context) -> bool {
+        if self.found.0 != epoch.floor {
+            self.found = (epoch.floor, cx.now);
+        }
+        (cx.config.shared_store || cx.config.authority == AuthorityKind::Etcd)
+            && epoch.committed.is_none()
+            && cx.me.last_commit.map_or(Time::ZERO, |last| last.time) < epoch.floor
+            && cx.now < self.found.1 + timeouts::LEASE
     }
 
     fn commit(&mut self, epoch: &mut Epoch, followers: &Followers, cx: &mut Context) -> Result<Step, Holdup> {

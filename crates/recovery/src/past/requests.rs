@@ -26,7 +26,7 @@ pub struct RunState {
     pub manifest: Vec<Vec<HostId>>,
     /// How much longer than usual a lease may last, since answers are slow. The next epoch waits that much longer too.
     pub allowance: Duration,
-    /// The ids that the run had under other names. A start under one of those finds this value by them.
+    /// The other ids that the run has had. A value that has granted no epoch has only these, and leads to the value of that id.
     pub former_ids: BTreeSet<RunId>,
     /// The last commit under the names that share an id with this one, if they were read with it.
     #[serde(skip)]
@@ -50,8 +50,9 @@ impl RunState {
 pub enum Proposal {
     /// Change nothing.
     Read,
-    /// Grant the right to commit to this epoch of these hosts, and so take it from the last.
-    StartEpoch(EpochId, Vec<HostId>),
+    /// Grant the right to commit to this epoch of these hosts, and so take it from the last. The run's value is found by the ids that their
+    /// disks remember.
+    StartEpoch(EpochId, Vec<HostId>, BTreeSet<RunId>),
     /// Raise the allowance to this, if the epoch is still the one that may commit.
     Renew(EpochId, Duration),
     /// Record this commit, with its manifest, the allowance from now on, and the ids that the run has had.
@@ -64,7 +65,7 @@ impl Proposal {
     pub fn apply(&self, current: &RunState) -> Option<RunState> {
         match self.clone() {
             Self::Read => None,
-            Self::StartEpoch(epoch, members) => (epoch != current.epoch).then(|| RunState {
+            Self::StartEpoch(epoch, members, _) => (epoch != current.epoch).then(|| RunState {
                 run: if current.number == 0 { RunId(epoch.0) } else { current.run },
                 number: current.number + 1,
                 epoch,

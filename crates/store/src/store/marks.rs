@@ -65,9 +65,8 @@ impl Store {
         self.list(name::interruptions(is_what_if), name::to_checkpoint).await
     }
 
-    /// Notes that a leader is to print a line of this time, and once that is synced, lists all such notes. The earlier
-    /// ones are then removed.
-    pub async fn announce(&self, time: Time, author: u64) -> Result<BTreeSet<(Time, u64)>, Error> {
+    /// See [`LineMarks`](crate::LineMarks).
+    pub(crate) async fn announce(&self, time: Time, author: u64) -> Result<BTreeSet<(Time, u64)>, Error> {
         self.write(&name::of_announcement((time, author)), Bytes::new()).await?;
         let all = self.list(name::ANNOUNCED, name::to_announcement).await?;
         for &earlier in all.range(..(time, 0)) {

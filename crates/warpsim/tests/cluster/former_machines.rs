@@ -111,7 +111,7 @@ fn a_run_whose_launcher_was_killed_resumes_on_that_machine_alone() {
 }
 
 /// Kills the launcher and then its hosts.
-fn cut_power_of_launch(site: &mut Site) {
+pub fn cut_power_of_launch(site: &mut Site) {
     site.kill(0);
     site.wait_until("the hosts are dead", |site| {
         let alive = site.alive();
@@ -168,8 +168,11 @@ fn only_names_of_machines_go_from_a_copys_list_into_a_command() {
     let files = crate::files::files_in(&site.disk(0));
     let file = files.iter().find(|file| file.ends_with("machines.json")).unwrap();
     let mut list = crate::files::json_in(file).unwrap();
-    (list["machines"]["-oOption"], list["machines"]["a;b"]) = (7.into(), 8.into());
-    list["machines"][site.wiring.address(8)] = 9.into();
+    for machine in ["-oOption", "a;b", &site.wiring.address(8)] {
+        let mut place = list["places"][0].clone();
+        place["machine"] = machine.into();
+        list["places"].as_array_mut().unwrap().push(place);
+    }
     fs::write(file, list.to_string()).unwrap();
     let (logins, login) = (site.path("logins"), fs::read_to_string(site.path("ssh")).unwrap());
     fs::write(site.path("ssh"), format!("echo \"$1\" >>{logins:?}; {login}")).unwrap();
@@ -184,7 +187,8 @@ fn written_down(site: &Site) -> Vec<usize> {
     let files = crate::files::files_in(&site.disk(0));
     let list =
         crate::files::json_in(files.iter().find(|file| file.ends_with("machines.json")).unwrap()).unwrap();
-    (0..7).filter(|&machine| list["machines"].get(site.wiring.address(machine)).is_some()).collect()
+    let places = list["places"].as_array().unwrap();
+    (0..7).filter(|&machine| places.iter().any(|it| it["machine"] == site.wiring.address(machine))).collect()
 }
 
 #[test]
@@ -545,7 +549,7 @@ fn a_run_whose_launcher_was_killed_in_slurm_resumes_without_its_nodes() {
     let files = crate::files::files_in(&site.disk(0));
     let file = files.iter().find(|file| file.ends_with("machines.json")).unwrap();
     let mut record = crate::files::json_in(file).unwrap();
-    record["template"].take();
+    record["places"].as_array_mut().unwrap().iter_mut().for_each(|place| _ = place["template"].take());
     fs::write(file, record.to_string()).unwrap();
     site.survive(1, |site| site.run(&["--workers", "2"]));
     assert!(!site.has_recomputed(), "it computes again");
@@ -602,7 +606,7 @@ fn taken_over_by_hand() -> Site {
     site
 }
 
-fn assert_no_line_goes_back(site: &mut Site, start: impl FnOnce(&mut Site)) {
+pub fn assert_no_line_goes_back(site: &mut Site, start: impl FnOnce(&mut Site)) {
     let (committed, earlier) = (site.committed(), site.lines_by(0).len());
     start(site);
     let first = site.wait_until("it names a time", |site| {

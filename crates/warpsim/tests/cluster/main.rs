@@ -40,6 +40,7 @@ mod one_machine;
 mod overwriting;
 mod partitions;
 mod passing_faults;
+mod places;
 mod preemption;
 mod processor_time;
 mod promises;

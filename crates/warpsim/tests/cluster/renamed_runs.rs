@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::site::Site;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::site::{Site, signal};
 use crate::wiring::{Wiring, shell};
 
 /// Runs to its end in the folder of a machine, and returns its exit status.
@@ -194,4 +197,61 @@ fn a_launchers_folder_shares_the_commits_of_hosts_started_by_hand_whether_it_is_
         launch(&mut site, 1, "40us");
         assert_eq!(by_hand(&mut site, 2, "--until 30us"), Some(2), "after {change}");
     }
+}
+
+/// With the run's `flags`, the original is paused while its copy goes on.
+pub fn assert_original_heeds_its_running_copy(site: &mut Site) {
+    site.run(&["--workers", "1", "--until", "10us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    shell(&format!("cp -a {:?} {:?}", site.disk(0), site.disk(1)));
+    site.run(&["--workers", "1"]);
+    site.await_commit();
+    signal(&site.pid(0), Signal::STOP);
+    let later = 700_000_000;
+    site.is_paced = false;
+    let mut copy = std::process::Command::new(crate::site::WARPSIM);
+    copy.args(["run", crate::site::SCENARIO, "--workers", "1", "--until", &format!("{later}ps")]);
+    site.spawn(copy, site.disk(1));
+    assert_eq!(site.await_exit(1), Some(0));
+    let printed = site.lines_by(0).len();
+    site.remove_pause_file();
+    signal(&site.pid(0), Signal::CONT);
+    assert_eq!(site.await_exit(0), Some(0));
+    // It may have been paused between its last check and one line.
+    let is_low = |line: &&Value| line["type"] == "commit" && line["time_ps"].as_u64() < Some(later);
+    assert!(site.lines_by(0)[printed..].iter().filter(is_low).count() <= 1, "it commits below its copy");
+}
+
+/// The other start names its time as soon as it may, and the launcher is woken at once.
+#[test]
+fn a_launcher_that_is_held_up_briefly_prints_nothing_below_a_later_start() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.flags = format!("--run-name one --store {}", site.path("store").display());
+    site.checkpoint_every = "20ms";
+    site.run(&["--workers", "1", "--hosts", "1"]);
+    site.await_commit();
+    signal(&site.pid(0), Signal::STOP);
+    crate::stores::await_marks(&mut site);
+    let mut later = std::process::Command::new(crate::site::WARPSIM);
+    later.args(["run", crate::site::SCENARIO, "--workers", "1"]);
+    let host = site.roster()["hosts"][0]["pid"].clone();
+    signal(&host, Signal::STOP);
+    site.spawn(later, site.disk(1));
+    let time_of = |line: &Value| line["time_ps"].as_u64();
+    let floor = site.wait_until("it names a time", |site| site.lines_by(1).iter().find_map(time_of));
+    let printed = site.lines_by(0).len();
+    site.kill(1);
+    [site.pid(0), host].iter().for_each(|it| signal(it, Signal::CONT));
+    site.wait_until("it goes on", |site| site.lines_by(0).iter().filter_map(time_of).find(|&it| it > floor));
+    // It may have been paused between its last check and one line.
+    let low = site.lines_by(0)[printed..].iter().filter_map(time_of).filter(|&time| time < floor).count();
+    assert!(low <= 1, "{low} lines are below the later start's");
+}
+
+#[test]
+fn a_folder_commits_nothing_below_its_copy_that_runs_on_the_same_store() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.flags = format!("--store {}", site.path("store").display());
+    assert_original_heeds_its_running_copy(&mut site);
+    assert!(!site.has_recomputed(), "it passes over its copy's checkpoint");
 }

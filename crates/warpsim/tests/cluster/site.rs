@@ -157,13 +157,18 @@ impl Site {
         self.spawn(command, self.disk(0));
     }
 
-    pub fn spawn(&mut self, mut command: Command, out: PathBuf) {
+    pub fn spawn(&mut self, command: Command, out: PathBuf) {
+        self.spawn_as(command, &out.clone(), out)
+    }
+
+    /// Likewise in any `folder`. It counts as a process of the machine whose folder is `out`.
+    pub fn spawn_as(&mut self, mut command: Command, folder: &Path, out: PathBuf) {
         let errors = File::options().create(true).append(true).open(self.path("stderr")).unwrap();
         match self.is_paced {
             true => command.args(PACE.split(' ')).arg("--pause-file").arg(self.path("pause_file")),
             false => command.arg("--json"),
         };
-        command.args(self.flags.split_whitespace()).arg("--out").arg(&out);
+        command.args(self.flags.split_whitespace()).arg("--out").arg(folder);
         command.args(self.overrides.iter().flat_map(|change| ["--set", change]));
         command.args(["--checkpoint-every", self.checkpoint_every]);
         command.env("HOME", self.root.path()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);

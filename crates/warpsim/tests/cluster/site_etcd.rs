@@ -460,6 +460,32 @@ fn keeps_the_commits_of_its_other_name(has_store: bool) {
     }
 }
 
+#[test]
+fn a_folder_commits_nothing_below_its_copy_that_runs_under_the_same_etcd() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let etcd = Etcd::start(&mut site, "http", "");
+    crate::renamed_runs::assert_original_heeds_its_running_copy(&mut site);
+    etcd.stop();
+}
+
+#[test]
+fn a_moved_folder_commits_and_its_new_name_keeps_the_last_commit() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let etcd = Etcd::start(&mut site, "http", "");
+    let run = |site: &mut Site, machine, until| {
+        let mut command = Command::new(WARPSIM);
+        command.args(["run", SCENARIO, "--workers", "1", "--until", until]);
+        site.spawn(command, site.disk(machine));
+        site.await_exit(machine)
+    };
+    assert_eq!(run(&mut site, 0, "10us"), Some(0));
+    fs::rename(site.disk(0), site.disk(1)).unwrap();
+    assert_eq!((run(&mut site, 1, "30us"), site.committed()), (Some(0), 30_000_000));
+    fs::remove_dir_all(site.disk(1)).unwrap();
+    assert_eq!(run(&mut site, 1, "20us"), Some(2), "it goes back");
+    etcd.stop();
+}
+
 const LACKS_ETCD: &str = "the etcd that keeps this run's last commit is found again, or --take-over";
 
 /// Starts all hosts with these flags, and cuts the power once each has printed a commit.

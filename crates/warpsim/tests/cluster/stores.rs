@@ -250,7 +250,7 @@ fn a_launcher_that_was_stopped_prints_no_last_commit_once_the_run_is_past_its_un
 }
 
 /// Waits until the hosts have handed on several commits, and returns the time of the last.
-fn await_marks(site: &mut Site) -> Option<u64> {
+pub fn await_marks(site: &mut Site) -> Option<u64> {
     let marked = |site: &Site| {
         let marks = files_in(&site.path("store"))
             .into_iter()

@@ -1,23 +1,26 @@
-//! The client of the site's etcd. A run has one key there, whose value is its [`RunState`] in JSON.
+//! The client of the site's etcd. A run has one key there, whose value is its [`RunState`] in JSON. That is the key of its first
+//! name. Under any other it is found by its id, so a folder that is moved or copied keeps its commit and its lease.
 
 mod api;
 mod grpc;
+mod names;
 mod site;
 mod tls;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use api::{Range, Transaction};
+use api::Range;
 use grpc::{Answer, Connection};
+use names::Value;
 use site::Site;
+use warpsim_catalog::RunId;
 use warpsim_recovery::{Proposal, RunState, timeouts};
 
-use crate::shared_ids::last_commits;
 use crate::storage::shared_store::run_key;
 use crate::{ETCD_REFUSAL, Error, Settings, build_hash};
-use warpsim_model::Time;
 
 /// What etcd and TLS say of credentials that they won't take, and what is then to be checked.
 const REFUSALS: [(&str, &str); 8] = [
@@ -31,13 +34,16 @@ const REFUSALS: [(&str, &str); 8] = [
     ("alert: UnknownCA", "ETCDCTL_CERT and ETCDCTL_KEY"),
 ];
 
-/// A proposal takes so many at most: to log in, to read, to write, and to read the other names.
-const CALLS: u32 = 4;
+/// A proposal takes so many at most: to log in, to read, to write, and to read the other names. Under a new name it takes two more.
+const CALLS: u32 = 6;
 /// A member that takes longer than this to let a host in and answer it is not merely slow.
 const SLOWEST: Duration = Duration::from_secs(10);
 
 pub(crate) struct Etcd {
+    /// That of the run's present name.
     key: String,
+    /// The ids that its disks remember, and the key in which this host last started an epoch.
+    remembered: Mutex<(BTreeSet<RunId>, Option<String>)>,
     /// The scenario's keys are all under this.
     folder: String,
     /// Whether a `--run-name` makes it another run than the one that its disks remember.
@@ -61,6 +67,7 @@ impl Etcd {
             // Another build may have another model, whose commits are not this one's.
             key: format!("{}/{}", settings.etcd_key, build_hash().map_err(Error::other)?),
             folder: run_key(&settings.job, "").trim_end_matches('/').into(),
+            remembered: Mutex::default(),
             has_run_name: settings.has_run_name,
             site: Site::new(&settings.etcd)?,
             connection: Mutex::default(),
@@ -70,6 +77,15 @@ impl Etcd {
             has_worked: AtomicBool::new(false),
             refusals: AtomicUsize::new(0),
         })
+    }
+
+    /// Takes note of ids that the run's disks remember.
+    pub fn remember(&self, ids: &BTreeSet<RunId>) {
+        self.remembered().0.extend(ids.iter().filter(|_| !self.has_run_name));
+    }
+
+    fn remembered(&self) -> MutexGuard<'_, (BTreeSet<RunId>, Option<String>)> {
+        self.remembered.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Takes note of an answer. It fails once every member has refused a host that has just started and has never been let in.
@@ -124,45 +140,30 @@ impl Etcd {
     /// A start also reads the run's other names.
     async fn answer(&self, proposal: &Proposal) -> Answer<RunState> {
         let mut proposal = proposal.clone();
-        if let Proposal::Commit(.., former_ids) = &mut proposal {
-            former_ids.retain(|_| !self.has_run_name);
+        match &mut proposal {
+            Proposal::StartEpoch(.., ids) => self.remember(ids),
+            Proposal::Commit(.., former_ids) => former_ids.retain(|_| !self.has_run_name),
+            Proposal::Read | Proposal::Renew(..) => {}
         }
-        let mut state = self.compare_and_swap(&proposal).await?;
-        if matches!(proposal, Proposal::Read | Proposal::StartEpoch(..)) && state.number > 0 {
-            state.under_other_names = self.last_commit_elsewhere(&state).await?;
-        }
-        Ok(state)
-    }
-
-    async fn last_commit_elsewhere(&self, own: &RunState) -> Answer<Time> {
-        let build = &self.key.as_bytes()[self.key.rfind('/').unwrap_or(0)..];
-        let entries = self.connect().await?.call(Range::under(&self.folder)).await?.entries;
-        let others =
-            entries.iter().filter(|entry| entry.key.ends_with(build) && entry.key != self.key.as_bytes());
-        let ids = |state: &RunState| state.former_ids.iter().copied().chain([state.run]).collect();
-        let states = others.filter_map(|entry| serde_json::from_slice::<RunState>(&entry.value).ok());
-        let names = states.map(|state| (ids(&state), state.commit.map_or(Time::ZERO, |it| it.time())));
-        Ok(last_commits(&Vec::from_iter(names.chain([(ids(own), Time::ZERO)])))[&own.run])
-    }
-
-    async fn compare_and_swap(&self, proposal: &Proposal) -> Answer<RunState> {
-        let (etcd, key, began) = (self.connect().await?, &self.key, Instant::now());
-        let (current, revision) = match etcd.call(Range::one(key)).await?.entries.pop() {
-            Some(entry) => {
-                let state = serde_json::from_slice(&entry.value);
-                (
-                    state.map_err(|_| format!("{key} holds something that is not a run's state"))?,
-                    entry.mod_revision,
-                )
-            }
-            None => (RunState::default(), 0),
-        };
+        let is_start = matches!(proposal, Proposal::Read | Proposal::StartEpoch(..));
+        let (ids, home) = self.remembered().clone();
+        let home = home.filter(|_| !is_start);
+        let (etcd, began) = (self.connect().await?, Instant::now());
+        let mut value = Value::read(&etcd, home.as_ref().unwrap_or(&self.key)).await?;
         self.read_time.store(began.elapsed().min(SLOWEST).as_millis() as u64, Relaxed);
-        let Some(next) = proposal.apply(&current) else { return Ok(current) };
-        match etcd.call(Transaction::swap(key, revision, serde_json::to_vec(&next)?)).await?.succeeded {
-            true => Ok(next),
-            false => Err("another leader wrote at the same moment".into()),
+        if home.is_none() {
+            value = value.follow(&etcd, &self.folder, ids, !matches!(proposal, Proposal::Read)).await?;
         }
+        if let Proposal::StartEpoch(..) = proposal {
+            self.remembered().1 = Some(value.key.clone());
+        }
+        if let Some(next) = proposal.apply(&value.state) {
+            value.replace(&etcd, next).await?;
+        }
+        if is_start && value.state.number > 0 {
+            value.state.under_other_names = value.last_commit_elsewhere(&etcd, &self.folder).await?;
+        }
+        Ok(value.state)
     }
 
     async fn connect(&self) -> Answer<Connection> {
