@@ -1,5 +1,7 @@
 //! Hashes the sources of the `warpsim` program, by which it knows its own runs however it was compiled.
 
+#![allow(clippy::disallowed_methods)]
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 
 use elf::abi::{SHF_ALLOC, SHT_NOBITS};
 use elf::endian::NativeEndian;
+use warpsim_files::outside as fs;
 use warpsim_runtime::{Job, program_file};
 
 static HASH: OnceLock<String> = OnceLock::new();
@@ -23,7 +24,7 @@ pub fn build_hash() -> io::Result<&'static str> {
     if let Some(hash) = HASH.get() {
         return Ok(hash);
     }
-    let hash = hash_code(&File::open(program_file())?)?;
+    let hash = hash_code(&fs::open(program_file())?)?;
     Ok(HASH.get_or_init(|| hash.to_hex()[..32].to_owned()))
 }
 

@@ -4,6 +4,8 @@
 //! The protocol has a thread of its own, which never waits for a disk, a socket or a worker, so
 //! that heartbeats keep going whatever else is stuck.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod authority;
 pub(crate) mod buffers;
 mod build;

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use warpsim_files::outside as fs;
 use warpsim_recovery::{Input, timeouts};
 use warpsim_runtime::Usage;
 
@@ -24,7 +25,7 @@ pub(crate) struct Meter {
 impl Meter {
     pub fn of_this_thread() -> Self {
         let (read_at, waited, told) = Default::default();
-        Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), read_at, waited, told }
+        Self { schedstat: fs::open("/proc/thread-self/schedstat").ok(), read_at, waited, told }
     }
 
     fn waited_so_far(&self) -> Option<Duration> {

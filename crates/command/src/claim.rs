@@ -7,12 +7,13 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{Error, Folder, Settings, build_hash, saved_name};
+use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{
     FolderLock, LOCK, Lock, Publication, RECEIPTS, REPORT, fence, finish_publishing, job_file, note_claim,
@@ -124,7 +125,7 @@ impl Claim {
         // Another launch, or a sweep, may have claimed it at the same moment.
         if !matches!(standing, Standing::Claimed) {
             examine(out, job)?;
-            if out.join(SWEEP).exists() {
+            if out.join(SWEEP).is_present() {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
@@ -245,7 +246,7 @@ impl Claim {
         let is_new = is_absent(&self.out.join(LOCK));
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.
-            Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),
+            Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).is_present() => Ok(None),
             lock => {
                 let lock = lock?;
                 // If this is a copy of a sequential run's folder, that run must no longer follow it.
@@ -256,7 +257,7 @@ impl Claim {
                 // A host whose lock on the whole folder was removed, or whose launcher has lost it, still has that of its own part.
                 if exclusive && (is_new || lock.has_heartbeat()) {
                     for (_, host) in Folder::all(&self.out).unwrap_or_default() {
-                        if host.join(LOCK).exists() {
+                        if host.join(LOCK).is_present() {
                             warpsim_cluster::lock(&host, true)?;
                         }
                     }
@@ -307,10 +308,10 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
             .map_err(|error| directory::unusable(format_args!("can't look into {}", out.display()), error))?,
     };
     let name = saved_name(job);
-    let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
+    let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).is_present());
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = match has_our_checkpoints {
-        true if out.join(directory::PARTIAL).exists() => warpsim_run_folder::FINAL_FILES.into(),
+        true if out.join(directory::PARTIAL).is_present() => warpsim_run_folder::FINAL_FILES.into(),
         true => VERDICT.into(),
         false => [VERDICT, BY_PRODUCTS, EXPLANATIONS, &[REPORT]].concat(),
     };
@@ -333,7 +334,7 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
             format!("a run of version {} of the model, and this is {}", found.version, job.version)
         }
         (Some(Some(found)), _) => format!("the run of another scenario{}", list_differences(&found.job, job)),
-        _ if out.join(SWEEP).exists() => "a sweep".to_owned(),
+        _ if out.join(SWEEP).is_present() => "a sweep".to_owned(),
         (_, Some(name)) => format!("{name} from elsewhere, or a run whose {JOB} is missing or damaged"),
         (Some(None), None) if has_our_checkpoints => return Ok(Standing::Damaged),
         (Some(None), None) => format!("a {JOB} that is damaged, or is not a run's"),
@@ -344,14 +345,14 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
 
 /// One of a run's subfolders whose name the user has taken, for a file or for what looks like a host's.
 pub(crate) fn users_folder(out: &Path, hosts: &[(HostId, PathBuf)]) -> Option<&'static str> {
-    let file = [HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_file());
+    let file = [HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_plain_file());
     file.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS))
 }
 
 /// A name for the job and the build in the folder's `job.json`, if those are of another run.
 pub(crate) fn another_run_in(out: &Path, job: &Job) -> Result<Option<String>, Failure> {
     let build = build_hash().while_("reading this program")?;
-    if has_job(out, job) || out.join(SWEEP).exists() {
+    if has_job(out, job) || out.join(SWEEP).is_present() {
         return Ok(None);
     }
     let found = read_json::<JobFile>(&out.join(JOB)).ok();
@@ -432,7 +433,7 @@ pub fn require_job(out: &Path) -> Result<Job, Failure> {
         if own::is_refusal(&error) {
             return Failure::BadInput(miette!("{error}"));
         }
-        let help = match out.join(SWEEP).exists() {
+        let help = match out.join(SWEEP).is_present() {
             true => format!("this is a sweep; give one of the folders in {}", out.join("runs").display()),
             false => "give the folder that was a run's --out".to_owned(),
         };
@@ -443,7 +444,7 @@ pub fn require_job(out: &Path) -> Result<Job, Failure> {
 
 /// Likewise for a command that needs its packets.
 pub fn require_job_of_packets(out: &Path) -> Result<Job, Failure> {
-    if out.join(directory::ESTIMATE).exists() {
+    if out.join(directory::ESTIMATE).is_present() {
         let help = "run its scenario without `--fidelity flow`, in another folder";
         return Err(Failure::BadInput(miette!(
             help = help,

@@ -1,17 +1,18 @@
 //! The folder of a run or a sweep, with failures that tell the user what to do. `claim` says whose it is.
 
 use std::fmt::Display;
+use std::io;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
-use std::{fs, io};
 
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use warpsim_cluster::Error;
+use warpsim_files::{self as fs, Look};
 pub use warpsim_run_folder::names::*;
 pub use warpsim_run_folder::{remove_drafts, remove_run};
 use warpsim_run_folder::{require_outputs, write_atomically, write_once, write_output, write_output_of_run};
@@ -25,7 +26,7 @@ pub fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'a str>,
         let path = out.join(name);
         let is_empty = || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_none());
         let unseen = |error| unusable(format_args!("can't look for {}", path.display()), error);
-        if !out.is_file() && path.try_exists().map_err(unseen)? && !is_empty() {
+        if !out.is_plain_file() && path.try_is_present().map_err(unseen)? && !is_empty() {
             return Ok(Some(name));
         }
     }

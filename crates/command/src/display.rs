@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use warpsim_cluster::{Completion, Status};
 use warpsim_engine::Totals;
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
@@ -253,7 +254,7 @@ impl Display {
             checked.map_err(|error| Failure::BadInput(miette::miette!("{error}")))?;
         }
         let result = out.join("result.json");
-        if !result.exists() {
+        if !result.is_present() {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
         let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();

@@ -12,6 +12,7 @@ use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, RunStatistics, Settings, Source, Status, StatusEvent, StopHandle,
     cannot_hand_on, refuse_removed_run, saved_name,
 };
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_run_folder::Publication;
@@ -137,7 +138,7 @@ fn bad_input(why: String) -> Failure {
 
 pub fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
     // Once the run has begun, a dead machine's address may have gone to another. Hosts that run still find each other.
-    parse_hosts(file, out.join("job.json").exists())
+    parse_hosts(file, out.join("job.json").is_present())
 }
 
 pub fn parse_hosts(file: &Path, may_have_aliases: bool) -> Result<Hosts, Failure> {

@@ -2,11 +2,11 @@
 //! machine on each line. They outlive their launcher, and hold no lock in its folder if they have disks of their own.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use miette::miette;
 use warpsim_cluster::Folder;
+use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_store::{held, own, unless_absent};
 use warpsim_transport::Hosts;
@@ -78,7 +78,7 @@ impl LaunchedHosts {
         let (lines, sign) = match read(&folder)? {
             Some(lines) => (lines, folder.join(FILE)),
             // 0.1.0 left no word of whether its hosts had ended.
-            None if directory::secret(out).exists()
+            None if directory::secret(out).is_present()
                 && release_in(out).while_("reading the job")?.is_none() =>
             {
                 (Lines::new(), directory::secret(out))

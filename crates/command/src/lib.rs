@@ -2,6 +2,7 @@
 //!
 //! Programs use it through the `warpsim` crate.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 #![allow(missing_docs, reason = "only what the `warpsim` crate exports is for users")]
 
 pub mod arguments;

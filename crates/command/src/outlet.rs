@@ -58,6 +58,7 @@ fn reopen_terminal(given: BorrowedFd) -> Option<OwnedFd> {
         return None;
     }
     let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    #[expect(clippy::disallowed_methods, reason = "a terminal is in no folder")]
     let reopen = |path: &str| open(path, flags, Mode::empty()).ok();
     // After `su` the terminal is another user's, but a process may always open the one that controls it.
     reopen(&format!("/proc/self/fd/{}", given.as_raw_fd()))

@@ -10,6 +10,7 @@ use std::thread;
 
 use miette::miette;
 use warpsim_cluster::{Folder, Settings};
+use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{
     LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_of_run, report_page, set_aside,
@@ -138,7 +139,7 @@ fn has_saved_nothing(out: &Path) -> bool {
     let look = || {
         let hosts = Folder::all(out)?.into_iter().map(|(_, host)| host);
         for folder in hosts.chain([directory::of_launcher(out)]) {
-            for store in entries_of(&folder)?.iter().map(|it| it.path()).filter(|it| !it.is_file()) {
+            for store in entries_of(&folder)?.iter().map(|it| it.path()).filter(|it| !it.is_plain_file()) {
                 if !Store::recorded_times(&store)?.is_empty() {
                     return Ok(true);
                 }
@@ -223,8 +224,8 @@ fn with_removable_run(
     if another_run_in(out, job)?.is_none() {
         return Ok(None);
     }
-    let above = out.join("..").canonicalize().while_("finding --out")?;
-    if above.ends_with("runs") && above.with_file_name(directory::SWEEP).exists() {
+    let above = fs::canonicalize(out.join("..")).while_("finding --out")?;
+    if above.ends_with("runs") && above.with_file_name(directory::SWEEP).is_present() {
         return Err(directory::occupied(out, "one of a sweep's runs"));
     }
     let out = &hold(out)?;
@@ -253,7 +254,8 @@ struct Locks(Vec<(PathBuf, Lock)>);
 impl Locks {
     fn take(out: &Path) -> Result<Self, Failure> {
         let hosts = Folder::all(out).while_(format_args!("looking into {}", out.display()))?;
-        let folders = hosts.into_iter().map(|(_, folder)| folder).filter(|folder| folder.join(LOCK).exists());
+        let folders =
+            hosts.into_iter().map(|(_, folder)| folder).filter(|folder| folder.join(LOCK).is_present());
         let lock = |folder: PathBuf| Ok((folder.clone(), warpsim_cluster::lock(&folder, true)?));
         [out.into()].into_iter().chain(folders).map(lock).collect::<Result<_, _>>().map(Self)
     }

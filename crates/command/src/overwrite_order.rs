@@ -49,7 +49,7 @@ pub struct FolderMark(u64, i64, i64);
 
 impl FolderMark {
     pub fn of(out: &Path) -> Option<Self> {
-        let job = out.join(warpsim_run_folder::JOB).metadata().ok()?;
+        let job = warpsim_files::metadata(out.join(warpsim_run_folder::JOB)).ok()?;
         Some(Self(job.ino(), job.ctime(), job.ctime_nsec()))
     }
 }

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use warpsim_catalog::PieceId;
+use warpsim_files as fs;
 
 #[derive(Default)]
 pub(crate) struct ReceivedPieces {
@@ -21,7 +22,7 @@ impl ReceivedPieces {
     /// Keeps a piece on the disk of the `scratch` folder, unless it has come before.
     pub fn add(&mut self, id: PieceId, rows: &[u8], scratch: &Path) -> io::Result<()> {
         if !self.contains(id) {
-            let file = self.file.take().map_or_else(|| tempfile::tempfile_in(scratch), Ok)?;
+            let file = self.file.take().map_or_else(|| fs::unnamed_file_in(scratch), Ok)?;
             self.file.insert(file).write_all_at(rows, self.length)?;
             self.extents.insert(id, self.length..self.length + rows.len() as u64);
             self.length += rows.len() as u64;

@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId, PieceRange};
 use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -51,7 +52,7 @@ pub fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
 }
 
 fn may_be_elsewhere(out: &Path, job: &Job, commit: Time) -> bool {
-    directory::secret(out).exists() || Folder::any_has_store(out, job, commit)
+    directory::secret(out).is_present() || Folder::any_has_store(out, job, commit)
 }
 
 async fn audit_store(store: &Store, commits: &mut Commits) -> Result<(), Error> {
@@ -115,7 +116,7 @@ impl Stores {
     /// Adds those of a `shared` store, as [`Self::for_reading`] does.
     pub fn with_shared(mut self, out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let Some(url) = shared else { return Ok(self) };
-        let owner = out.metadata().while_(OPENING)?.uid();
+        let owner = warpsim_files::metadata(out).while_(OPENING)?.uid();
         for user in BTreeSet::from([rustix::process::geteuid().as_raw(), owner]) {
             let Some(store) = existing_store(url, job, user)? else { continue };
             let runs = self.requests.make(true, || store.runs()).while_("opening the store")?;
@@ -349,9 +350,9 @@ fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
     let doing = format!("looking for checkpoints in {}", out.display());
     let owners = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
     let (hosts, name, mut stores) = (out.join(directory::HOSTS), saved_name(job), Vec::new());
-    let is_linked = |store: &Path| store.ancestors().take(2).any(Path::is_symlink) || hosts.is_symlink();
+    let is_linked = |store: &Path| store.ancestors().take(2).any(Path::is_link) || hosts.is_link();
     for store in owners.chain([directory::of_launcher(out)]).map(|owner| owner.join(&name)) {
-        if !is_linked(&store) && store.try_exists().while_(&doing)? {
+        if !is_linked(&store) && store.try_is_present().while_(&doing)? {
             stores.push(store);
         }
     }

@@ -1,10 +1,11 @@
 //! Running inside a Slurm job: its nodes, cores, memory and racks, and the use of `srun` and `scontrol`.
 
 use std::collections::HashMap;
+use std::env;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
-use std::{env, fs};
 
+use warpsim_files::outside as fs;
 use warpsim_model::Bytes;
 use warpsim_recovery::HostId;
 use warpsim_transport::host_ranges::{self, MOST_HOSTS};

@@ -46,7 +46,11 @@ impl Fleet {
     fn new(hosts: Hosts, method: LaunchMethod) -> Result<Self, Failure> {
         let found = std::env::current_exe().while_("finding this program")?;
         // The kernel adds this to the path once the program has been installed again.
-        let replaced = found.as_os_str().as_bytes().strip_suffix(b" (deleted)").filter(|_| !found.exists());
+        let replaced = found
+            .as_os_str()
+            .as_bytes()
+            .strip_suffix(b" (deleted)")
+            .filter(|_| warpsim_files::outside::metadata(&found).is_err());
         let program = replaced.map_or(found.as_os_str(), OsStr::from_bytes).into();
         Ok(Self { hosts, file: None, method, program })
     }

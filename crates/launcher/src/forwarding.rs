@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::HostId;
 use warpsim_cluster::{Edits, Folder};
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::RosterVersion;
 use warpsim_run_folder::write_privately;
@@ -79,5 +80,5 @@ pub(super) fn listed(hosts: &Hosts, edits: &Edits) -> BTreeMap<String, HostId> {
 /// Where the hosts that have worked on this disk keep the run's checkpoints.
 pub(super) fn places(out: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
     let folders = Folder::all(out).into_iter().flatten();
-    folders.map(move |(_, folder)| folder.join(name)).filter(|place| place.exists())
+    folders.map(move |(_, folder)| folder.join(name)).filter(|place| place.is_present())
 }

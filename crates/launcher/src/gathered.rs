@@ -1,9 +1,9 @@
 //! The launcher's copy of a checkpoint, from which the run can resume on any machines.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use warpsim_catalog::Commit;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -48,7 +48,7 @@ impl Gathered {
 
     /// The latest checkpoint on this disk: one that has been gathered, or if the hosts `may_lack_folders`, one in theirs.
     pub fn inherit(&mut self, may_lack_folders: bool) -> Option<Holdings> {
-        let place = self.folder.exists().then(|| Stores::in_folder(&self.folder).ok()).flatten();
+        let place = self.folder.is_present().then(|| Stores::in_folder(&self.folder).ok()).flatten();
         let gathered = place.and_then(|place| Some((Holdings::latest_in(&place)?, place)));
         let local = may_lack_folders.then(|| self.in_hosts_folders()).flatten();
         let (found, place) =

@@ -2,13 +2,13 @@
 //! its rack may change. A new line gets the next number.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use signal_hook::consts::SIGHUP;
+use warpsim_files::outside as fs;
 use warpsim_recovery::{HostId, RosterVersion};
 use warpsim_transport::{Host, Hosts};
 

@@ -13,6 +13,7 @@
 //! | asking machines before hosts start | `trial_login`, `former_machines`, `logins`, `query_side` |
 //! | both sides | `protocol`, `holdings` |
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 #![allow(missing_docs, reason = "only what the `warpsim` crate exports is for users")]
 
 mod checkpoint_transfer;
@@ -89,6 +90,7 @@ use warpsim_command::{
     arguments, claim, console, directory, display, failure, host, launched_hosts, overwrite, overwrite_order,
     partial, preemption, records, scenario, slurm,
 };
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, ProcessorTimes};
 use warpsim_run_folder::set_aside;
@@ -197,7 +199,7 @@ fn launch_hosts(
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
-    let is_relaunch = directory::secret(out).exists();
+    let is_relaunch = directory::secret(out).is_present();
     let found = LauncherId::read(out);
     let id = found.unwrap_or_else(|| LauncherId::draw(out));
     let mut config = host_config(&fleet, settings, out, id)?;

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use warpsim_catalog::RunId;
 use warpsim_cluster::{Error, Folder, Settings, build_hash, remembered_in};
+use warpsim_files::outside as fs;
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, Memory};
 use warpsim_transport::Secret;
@@ -58,7 +59,7 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
     }
     for file in settings.job.large_files.values() {
         let file: &Path = file.as_ref();
-        let open = std::fs::File::open(file);
+        let open = fs::open(file);
         open.map_err(|error| Error::of_path(format_args!("can't read {}", file.display()), &error))?;
     }
     records::runtime()?.block_on(settings.try_services())?;

@@ -12,6 +12,8 @@
 //!
 //! What is particular to the network model is in `src/network` and `web/network`.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod inventory;
 mod network;
 mod packing;
@@ -27,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
+use warpsim_files as fs;
 
 use crate::packing::Dictionary;
 pub use crate::perfetto::Trace;
@@ -115,7 +118,7 @@ impl Study {
 /// Takes each folder once, however it is spelt, since a run that came twice would count as two samples. A run that comes with
 /// its sweep is left to that.
 fn distinct(folders: &[PathBuf]) -> Result<Vec<PathBuf>, Unreadable> {
-    let place = |folder: &PathBuf| folder.canonicalize().unwrap_or_else(|_| folder.clone());
+    let place = |folder: &PathBuf| fs::canonicalize(folder).unwrap_or_else(|_| folder.clone());
     let mut seen = BTreeSet::new();
     for folder in folders {
         for run in Sweep::read(folder)?.into_iter().flat_map(|sweep| sweep.sources(folder, "")) {
@@ -144,7 +147,8 @@ fn choose_in_full(sources: &[Source], best: &[PathBuf]) -> BTreeSet<usize> {
 
 /// A folder's own name, or its whole path if another has that name too.
 fn name_among(folder: &Path, all: &[PathBuf]) -> String {
-    let own = |folder: &Path| Some(folder.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned());
+    let own =
+        |folder: &Path| Some(fs::canonicalize(folder).ok()?.file_name()?.to_string_lossy().into_owned());
     let name = own(folder);
     let is_unique = all.iter().filter(|other| own(other) == name).count() == 1;
     name.filter(|_| is_unique).unwrap_or_else(|| folder.display().to_string())

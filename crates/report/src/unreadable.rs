@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use warpsim_files::Look;
 use warpsim_store::{own, unless_absent};
 
 /// A file or a folder that a report, a diff or a trace can't be made from.
@@ -23,7 +24,7 @@ impl Unreadable {
 
 /// Whether a file is there. A page that left out what could not be looked at would seem whole.
 pub(crate) fn exists(path: &Path) -> Result<bool, Unreadable> {
-    path.try_exists().map_err(|error| Unreadable::new(path, error))
+    path.try_is_present().map_err(|error| Unreadable::new(path, error))
 }
 
 /// Reads a text, if it is there. A link, or a file that is no text, is left out.

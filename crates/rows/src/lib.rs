@@ -10,6 +10,8 @@
 //!
 //! The packed intervals of a [series](warpsim_model::SeriesTable) travel in the same pieces, as *chunks*.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod block;
 mod merge;
 mod order;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use serde_bytes::{ByteBuf, Bytes};
+use warpsim_files as fs;
 use warpsim_model::kernel::{DeferredRows, Rows};
 use warpsim_model::{Cell, Table};
 
@@ -36,7 +37,7 @@ pub struct SortedTable {
 impl Sorter {
     /// A sorter for these tables, whose scratch files take room on the disk of `folder`.
     pub fn new(tables: Vec<Table>, folder: &Path) -> io::Result<Self> {
-        Self::with_files(tables, || tempfile::tempfile_in(folder))
+        Self::with_files(tables, || fs::unnamed_file_in(folder))
     }
 
     /// Likewise, in files that are made in some other way.

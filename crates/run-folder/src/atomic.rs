@@ -1,9 +1,10 @@
 //! Writing a working file under another name first, so that it appears whole or not at all.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use warpsim_files as fs;
 use warpsim_store::sync_and_close;
 
 use crate::fence;
@@ -59,11 +60,11 @@ pub fn write_and_place(
 ) -> io::Result<()> {
     let draft = draft_of(folder, name);
     let write = || {
-        let mut file = File::create_new(&draft)?;
+        let mut file = fs::create_new(&draft)?;
         fill(&mut file)?;
         sync_and_close(file)?;
         place(&draft, &folder.join(name))?;
-        File::open(folder)?.sync_all()
+        fs::open_dir(folder)?.sync_all()
     };
     write().inspect_err(|_| drop(fs::remove_file(&draft)))
 }

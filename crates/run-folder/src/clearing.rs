@@ -3,12 +3,13 @@
 //! These files change all the time, so they have no receipts. A folder is emptied only if it shows that a host or a launcher
 //! made it, and then only of the very names and kinds of file that such a process writes.
 
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use warpsim_catalog::HostId;
+use warpsim_files::{self as fs, Look};
 use warpsim_store::{entries_of, own};
 
 use crate::Lock;
@@ -69,7 +70,7 @@ fn unless_it_is_the_users(error: io::Error) -> io::Result<()> {
 /// A file of the user's that a launcher would write over, or take for its own.
 pub fn in_launchers_way(out: &Path) -> Option<PathBuf> {
     let folder = out.join(LAUNCHER);
-    let taken = LAUNCHERS_FILES.iter().map(|name| folder.join(name)).find(|file| file.exists());
+    let taken = LAUNCHERS_FILES.iter().map(|name| folder.join(name)).find(|file| file.is_present());
     taken.filter(|_| !is_warpsims(&folder))
 }
 
@@ -97,7 +98,7 @@ fn is_saved_name(name: &str) -> bool {
 fn is_working_file(path: &Path, files: &[&str]) -> bool {
     let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     let is_socket = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_socket());
-    if !path.is_dir() {
+    if !path.is_folder() {
         let name = drafted_name(name).unwrap_or(name);
         Lock::name_of(name) == LOCK || name == INODE || files.contains(&name)
     } else if name == CONTROL || name.starts_with("marker-") {
@@ -122,7 +123,7 @@ fn empty(folder: &Path, files: &[&str]) -> io::Result<()> {
         let path = held.join(name);
         let removed = match is_working_file(&path, files) {
             _ if name == CONTROL => remove_socket(&path).and_then(|()| fs::remove_dir(&path)),
-            true if path.is_dir() => fs::remove_dir_all(path),
+            true if path.is_folder() => fs::remove_dir_all(path),
             true => fs::remove_file(path),
             false => Ok(()),
         };

@@ -6,11 +6,12 @@
 //! No call renames a file on condition that others exist, and a verdict is never taken back, since other hosts announce it at
 //! once. So what is removed meanwhile is put back. If the writer is killed first, the next command does that from the draft.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_store::{entries_of, is_absent, own, sync_and_close, unless_absent};
 
@@ -95,7 +96,7 @@ impl Draft {
     }
 
     fn fill(&mut self, name: &str, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-        let mut file = File::create_new(self.turn.draft.join(name))?;
+        let mut file = fs::create_new(&self.turn.draft.join(name))?;
         fill(&mut file).and_then(|()| sync_and_close(file)).and_then(|()| self.add(name))
     }
 
@@ -125,8 +126,8 @@ impl Draft {
         let has_tables = self.outputs.iter().any(Output::is_table);
         let sync = || {
             let tables =
-                has_tables.then(|| unless_absent(File::open(out.join(TABLES)))).transpose()?.flatten();
-            tables.into_iter().chain([File::open(out)?]).try_for_each(|folder| folder.sync_all())
+                has_tables.then(|| unless_absent(fs::open_dir(out.join(TABLES)))).transpose()?.flatten();
+            tables.into_iter().chain([fs::open_dir(out)?]).try_for_each(|folder| folder.sync_all())
         };
         self.turn.make_way(&last.name, has_tables)?;
         receipts.issue(out)?;
@@ -239,6 +240,8 @@ pub fn finish_publishing(out: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
     use crate::names::PARTIAL;
     use crate::publication_writer::tests::{claimed, published};

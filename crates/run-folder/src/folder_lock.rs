@@ -1,13 +1,14 @@
 //! Whether a host still has its folder. A host writes by path, and its lock goes if the folder is removed. Its commits
 //! would then be taken for those of a new run of the same scenario there.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
+use warpsim_files as fs;
 use warpsim_store::{held, is_absent, own};
 
 use crate::{LOCK, Lock, fence, note_removal};

@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use warpsim_files as fs;
 use warpsim_store::{own, unless_absent};
 
 use crate::names::{JOB, LOCK};
@@ -56,7 +57,7 @@ pub(crate) fn removed(name: &str) -> io::Error {
 }
 
 fn has_new_lock(out: &Path) -> io::Result<bool> {
-    let Some(found) = unless_absent(out.join(LOCK).symlink_metadata())? else { return Ok(false) };
+    let Some(found) = unless_absent(fs::symlink_metadata(out.join(LOCK)))? else { return Ok(false) };
     Ok(all().get(out).is_some_and(|claimed| claimed.lock.as_ref().is_none_or(|lock| lock.0 != found.ino())))
 }
 

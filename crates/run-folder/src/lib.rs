@@ -11,6 +11,8 @@
 //!
 //! Outputs are plain files under their documented names. So a folder can be copied by any tool, and needs no links.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod atomic;
 mod clearing;
 mod draft;

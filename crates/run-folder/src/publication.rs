@@ -1,11 +1,11 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
-use std::fs;
 use std::io::{self, Cursor};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_files::{self as fs, Look};
 use warpsim_store::{is_absent, own, unless_absent};
 
 use crate::manifest::{Changed, Table, changed};
@@ -44,7 +44,7 @@ impl TryFrom<String> for FileName {
 impl Publication {
     /// Whether this folder has a verdict, whoever put it there.
     pub fn look_in(out: &Path) -> io::Result<bool> {
-        FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_exists()?))
+        FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_is_present()?))
     }
 
     /// Whether its run is seen to be over, by a verdict of its own. This is for those who otherwise look again, or fetch or compute the files.
@@ -64,8 +64,8 @@ impl Publication {
         };
         let [result, diagnostic] = FINAL_FILES;
         let (name, earlier) = match () {
-            () if out.join(result).try_exists()? => (result, &EARLIER_FILES[..]),
-            () if out.join(diagnostic).try_exists()? => (diagnostic, &EARLIER_FILES[..1]),
+            () if out.join(result).try_is_present()? => (result, &EARLIER_FILES[..]),
+            () if out.join(diagnostic).try_is_present()? => (diagnostic, &EARLIER_FILES[..1]),
             () => return Err(io::Error::other(format!("nothing is published in {}", out.display()))),
         };
         let verdict = read(name)?;
@@ -98,7 +98,7 @@ impl Publication {
                             .require_in(out)
                             .is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
             };
-            out.join(table.path()).symlink_metadata().is_ok_and(differs)
+            fs::symlink_metadata(out.join(table.path())).is_ok_and(differs)
                 && receipts::is_written(out, &table.path()).unwrap_or(false)
         };
         let Some(table) = tables.unwrap_or_default().into_iter().find(is_earlier) else { return Ok(()) };
@@ -143,6 +143,7 @@ impl Publication {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::path::PathBuf;
 
     use super::*;

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
+use warpsim_files::Look;
 use warpsim_store::{own, sync_and_close};
 
 use crate::job_file::removed;
@@ -87,7 +88,7 @@ impl PublicationWriter {
         let mut to_come = Vec::from_iter(publication.tables.iter().rev().cloned());
         // What is in a folder that has its verdict is for its user to change.
         if Publication::is_in(out) {
-            if to_come.iter().all(|table| out.join(table.path()).exists()) {
+            if to_come.iter().all(|table| out.join(table.path()).is_present()) {
                 to_come.clear();
             }
         } else if to_come.iter().all(|table| table.require_in(out).is_ok()) {
@@ -214,7 +215,7 @@ pub(crate) mod tests {
         let table = to.path().join(TABLES).join(SIZES[0].0);
         fs::remove_file(&table).unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
-        assert!(table.exists());
+        assert!(table.is_present());
     }
 
     #[test]
@@ -222,7 +223,7 @@ pub(crate) mod tests {
         let (from, to) = (published(), claimed());
         write_output(to.path(), PARTIAL, b"{}").unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
-        assert!(Publication::is_in(to.path()) && !to.path().join(PARTIAL).exists());
+        assert!(Publication::is_in(to.path()) && !to.path().join(PARTIAL).is_present());
     }
 
     #[test]
@@ -233,7 +234,7 @@ pub(crate) mod tests {
             .for_each(|name| write_output(from.path(), name, b"{}").unwrap());
         fs::remove_file(to.path().join("result.json")).unwrap();
         copy(from.path(), to.path(), usize::MAX).unwrap();
-        assert!(Publication::is_in(to.path()) && !to.path().join(TABLES).exists());
+        assert!(Publication::is_in(to.path()) && !to.path().join(TABLES).is_present());
     }
 
     #[test]
@@ -245,7 +246,7 @@ pub(crate) mod tests {
             let writer =
                 PublicationWriter::begin(Publication::read(from.path()).unwrap(), to.path()).unwrap();
             rename(&to.path().join(lost), &from.path().join("lost")).unwrap();
-            assert!(writer.finish().is_err() && !to.path().join("result.json").exists(), "{lost}");
+            assert!(writer.finish().is_err() && !to.path().join("result.json").is_present(), "{lost}");
         }
     }
 

@@ -5,7 +5,7 @@
 //! stay, since hosts that share the folder may be publishing at once.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use std::sync::{Mutex, PoisonError};
 
 use blake3::{Hash, Hasher};
 use serde_json::{Map, Value};
+use warpsim_files::{self as fs, Look};
 use warpsim_store::{entries_of, own, unless_absent};
 
 use crate::names::{FINAL_FILES, JOB, PARTIAL, RECEIPTS};
@@ -94,7 +95,7 @@ pub(crate) fn tables_of(out: &Path, (name, contents): (&str, &[u8])) -> io::Resu
 
 /// Whether warpsim wrote these contents under this name.
 pub(crate) fn covers(out: &Path, name: &str, contents: impl Read + Seek) -> io::Result<bool> {
-    receipt(out, name.as_ref(), contents)?.try_exists()
+    receipt(out, name.as_ref(), contents)?.try_is_present()
 }
 
 /// It follows no link, and never makes `out` again.
@@ -157,9 +158,9 @@ impl Receipts {
         files.iter().try_for_each(|(_, file)| file.sync_all())?;
         match &self.manifest {
             Some((name, manifest)) => write_atomically(&folder, name, manifest)?,
-            None => File::open(&folder)?.sync_all()?,
+            None => fs::open_dir(&folder)?.sync_all()?,
         }
-        File::open(out)?.sync_all()
+        fs::open_dir(out)?.sync_all()
     }
 }
 
@@ -167,7 +168,7 @@ impl Receipts {
 fn is_users(out: &Path, name: &Path) -> io::Result<bool> {
     match unless_absent(own::open(&out.join(name))) {
         Ok(None) => Ok(false),
-        Ok(Some(file)) => Ok(!receipt(out, name, file)?.try_exists()?),
+        Ok(Some(file)) => Ok(!receipt(out, name, file)?.try_is_present()?),
         Err(error) if own::is_refusal(&error) => Ok(true),
         Err(error) => Err(error),
     }
@@ -186,7 +187,7 @@ fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
 
 /// Whether warpsim wrote the file that has this name.
 pub fn is_written(out: &Path, name: &str) -> io::Result<bool> {
-    Ok(out.join(name).try_exists()? && !is_users(out, name.as_ref())?)
+    Ok(out.join(name).try_is_present()? && !is_users(out, name.as_ref())?)
 }
 
 /// Fails with [`io::ErrorKind::AlreadyExists`] if a user's file has one of these names.
@@ -228,6 +229,8 @@ pub(crate) fn withdraw_by(
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
     use crate::write_output;
 

@@ -7,6 +7,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_store::{Store, entries_of, held, is_absent, own};
 
@@ -20,7 +21,7 @@ pub(crate) const MARK: &str = "remade";
 pub fn note_removal(out: &Path) -> io::Result<()> {
     held::confirm(out)?;
     let hosts = out.join(HOSTS);
-    if hosts.join(MARK).try_exists()? {
+    if hosts.join(MARK).try_is_present()? {
         return Ok(());
     }
     own::make(out)?;
@@ -51,5 +52,5 @@ pub fn is_remade_past(out: &Path, until: Time, floor: Time) -> io::Result<bool> 
         verdict.is_some_and(|verdict: serde_json::Value| verdict[key].as_u64() >= Some(until.0))
     };
     let mut verdicts = FINAL_FILES.into_iter().zip(["end_time_ps", "time_ps"]);
-    Ok(out.join(HOSTS).join(MARK).try_exists()? && (floor > until || verdicts.any(is_too_late)))
+    Ok(out.join(HOSTS).join(MARK).try_is_present()? && (floor > until || verdicts.any(is_too_late)))
 }

@@ -1,9 +1,10 @@
 //! Removing a run's files, and none of its user's.
 
+use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
+use warpsim_files as fs;
 use warpsim_store::{entries_of, is_absent, own};
 
 use crate::atomic::drafted_name;

@@ -2,9 +2,10 @@
 //!
 //! A colleague may draw it, who can't add to the folder's receipts. So its last line is its receipt: a hash of the rest.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
+use warpsim_files as fs;
 use warpsim_store::{own, unless_absent};
 
 use crate::receipts::in_the_way;

@@ -9,10 +9,11 @@
 //!
 //! The verdict leaves first and returns last, and the job the other way round. Nobody else may be using the folder.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use warpsim_files::{self as fs, Look};
 use warpsim_store::{entries_of, is_absent, own, unless_absent};
 
 use crate::clearing::working_files;
@@ -39,12 +40,12 @@ fn numbered(out: &Path, number: u64) -> PathBuf {
 
 /// The runs that have been set aside, in that order.
 pub fn runs_in(out: &Path) -> Vec<PathBuf> {
-    numbers_in(out).into_iter().map(|it| numbered(out, it)).filter(|run| run.join(JOB).exists()).collect()
+    numbers_in(out).into_iter().map(|it| numbered(out, it)).filter(|run| run.join(JOB).is_present()).collect()
 }
 
 /// Whether a move is under way, or was cut short.
 pub fn is_moving(out: &Path) -> bool {
-    out.join(MOVING).is_dir()
+    out.join(MOVING).is_folder()
 }
 
 /// Notes which launch's order has had the folder's run made anew.
@@ -60,7 +61,7 @@ pub fn order_in(out: &Path) -> Option<u64> {
 /// Removes that note.
 pub fn forget_order(out: &Path) -> io::Result<()> {
     let note = out.join(REPLACED).join(ORDER);
-    if note.is_file() && own::require(&out.join(REPLACED), 0).is_ok() {
+    if note.is_plain_file() && own::require(&out.join(REPLACED), 0).is_ok() {
         unless_absent(fs::remove_file(note))?;
     }
     Ok(())
@@ -141,7 +142,8 @@ fn move_over(from: &Path, to: &Path, may_replace: bool) -> io::Result<()> {
     let (folder, name) = to.parent().zip(to.file_name()).expect("it is in a run's folder");
     if is_absent(folder) {
         own::make(folder)?;
-        _ = fs::set_permissions(folder, from.with_file_name(".").metadata()?.permissions());
+        let permissions = fs::metadata(from.with_file_name("."))?.permissions();
+        _ = fs::open_folder(folder).and_then(|folder| folder.set_permissions(permissions));
     }
     if found.is_dir() {
         // Overlayfs renames no folder of a lower layer, and nothing renames a mount point.
@@ -176,5 +178,5 @@ fn sorted(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
 
 /// Syncs those that are folders.
 fn sync(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
-    paths.into_iter().filter(|it| it.as_ref().is_dir()).try_for_each(|it| File::open(it)?.sync_all())
+    paths.into_iter().filter(|it| it.as_ref().is_folder()).try_for_each(|it| fs::open_dir(it)?.sync_all())
 }

@@ -5,11 +5,10 @@
 //! those of earlier times. A writer moves all files through its own, so from then on it can change nothing, however long it has
 //! been paused. It gives up if it finds a later writer that is alive. Nobody waits.
 
-use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_store::{entries_of, is_absent, own, unless_absent};
 
@@ -31,7 +30,7 @@ impl Turn {
     pub fn unordered(out: &Path, name: &str) -> io::Result<Self> {
         let draft = draft_of(out, name);
         // `tables` may be more private than the folder around it.
-        DirBuilder::new().mode(0o700).create(&draft)?;
+        fs::create_private_dir(&draft)?;
         Ok(Self { out: out.into(), draft, time: None, lock: None })
     }
 
@@ -82,7 +81,7 @@ impl Turn {
         match (rename(from, &to), to.parent().zip(to.file_name())) {
             (Err(error), Some((folder, name))) if error.kind() == io::ErrorKind::CrossesDevices => {
                 let copy = |to: &mut fs::File| io::copy(&mut own::open(from)?, to).map(drop);
-                let place = |copy: &Path, to: &Path| from.metadata().and_then(|_| rename(copy, to));
+                let place = |copy: &Path, to: &Path| fs::metadata(from).and_then(|_| rename(copy, to));
                 write_and_place(folder, &name.to_string_lossy(), copy, place)
             }
             (renamed, _) => renamed,

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use memmap2::Mmap;
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
 use serde::{Deserialize, Serialize};
+use warpsim_files::outside as fs;
 use warpsim_model::SharedBytes;
 
 const IMMUTABLE: SealFlags = SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
@@ -159,7 +160,7 @@ impl SealedMemory {
     }
 
     fn open(path: &Path) -> io::Result<Self> {
-        Self::map(File::open(path)?)
+        Self::map(fs::open(path)?)
     }
 
     fn map(file: File) -> io::Result<Self> {
@@ -181,6 +182,7 @@ impl SealedMemory {
 }
 
 /// It can't be opened for writing again.
+#[expect(clippy::disallowed_methods, reason = "the file is in no folder")]
 fn nameless_file() -> io::Result<File> {
     let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
     Ok(rustix::fs::open(std::env::temp_dir(), flags, Mode::RUSR)?.into())

@@ -1,6 +1,8 @@
 //! Huge pages for a sequential run, whose memory is the system allocator's.
 #![allow(unsafe_code)]
 
+use warpsim_files::outside as fs;
+
 use crate::shared::{COLLAPSE, GRANULE};
 
 /// Asks for huge pages whenever a run has doubled its events. A short run never does, and so stays small.
@@ -27,7 +29,7 @@ impl HugePages {
 
 /// Where that fails, pages only stay small.
 fn collapse_private_memory() {
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     for line in maps.lines() {
         let fields = Vec::from_iter(line.split_whitespace());
         let ([range, "rw-p", _, _, "0"] | [range, "rw-p", _, _, "0", "[heap]"]) = fields[..] else {

@@ -4,6 +4,8 @@
 //! in [`PoolEvent`]s. If the run has other hosts, its workers talk to theirs by the sockets that it is given. Nothing here knows what
 //! a model's events mean: a model is seen only as a [`Simulation`].
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod compiled;
 mod failures;
 mod finisher;

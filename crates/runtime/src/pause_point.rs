@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use warpsim_files::outside as fs;
 use warpsim_model::Time;
 
 /// The file of `--pause-file`, which holds a virtual time. Past that time, and for as long as the file is there, the run
@@ -13,7 +14,7 @@ pub struct PausePoint(pub PathBuf);
 impl PausePoint {
     /// The time in the file, unless that has been removed.
     fn time(&self) -> Option<Time> {
-        std::fs::read_to_string(&self.0).ok()?.trim().parse().ok()
+        fs::read_to_string(&self.0).ok()?.trim().parse().ok()
     }
 
     /// Whether a run that has got to `gvt` must wait.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use procfs_core::FromRead;
 use procfs_core::process::{Schedstat, Stat};
+use warpsim_files::outside as fs;
 
 /// The `stat` file of a process id, or of `"self"`.
 pub(crate) fn stat(process: impl Display) -> Option<Stat> {
@@ -14,7 +15,7 @@ pub(crate) fn stat(process: impl Display) -> Option<Stat> {
 
 /// Whether none of a process's threads is running, or waits for a core or a disk.
 pub(crate) fn are_all_threads_asleep(pid: u32) -> bool {
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     threads
         .filter_map(|thread| Stat::from_file(thread.path().join("stat")).ok())
         .all(|stat| stat.state == 'S')
@@ -42,7 +43,7 @@ pub(crate) fn ran_and_waited(pids: &[u32]) -> Option<(Duration, Duration)> {
 
 /// The time that other VMs have taken from this machine since it booted, as a percentage of the time that it has run.
 pub fn stolen_percent() -> u32 {
-    let text = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
     let ticks = Vec::from_iter(text.split_whitespace().skip(1).map_while(|ticks| ticks.parse::<u64>().ok()));
     let [user, nice, system, _idle, _iowait, irq, softirq, stolen, ..] = ticks[..] else { return 0 };
     (100 * stolen / (user + nice + system + irq + softirq).max(1)) as u32
@@ -50,7 +51,7 @@ pub fn stolen_percent() -> u32 {
 
 /// The number after `name`, in a file that has a name and a number on each line.
 pub(crate) fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
-    let text = std::fs::read_to_string(file).ok()?;
+    let text = fs::read_to_string(file).ok()?;
     let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
     line.split_whitespace().nth(1)?.parse().ok()
 }

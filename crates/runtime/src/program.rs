@@ -1,11 +1,13 @@
 //! This very program, for hashing it and starting copies of it. Another build may have been installed at its path since.
 
+use std::env;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::{env, fs};
+
+use warpsim_files::outside as fs;
 
 const RUNNING: &str = "/proc/self/exe";
 
@@ -28,15 +30,16 @@ pub fn program_command() -> Command {
 /// Its file. If the program was started as `ld-linux.so PROGRAM`, the kernel's link names the loader, which is the same for all builds.
 pub fn program_file() -> PathBuf {
     let running = PathBuf::from(RUNNING);
-    let linked = running.read_link();
+    let linked = fs::read_link(&running);
     // One that has been replaced on the disk can be read only through that link.
-    let is_another = |file: &PathBuf| linked.as_ref().is_ok_and(|it| it != file) && file.exists();
+    let is_another =
+        |file: &PathBuf| linked.as_ref().is_ok_and(|it| it != file) && fs::metadata(file).is_ok();
     file_of_this_code().filter(is_another).unwrap_or(running)
 }
 
 fn file_of_this_code() -> Option<PathBuf> {
     let code = file_of_this_code as *const () as usize;
-    let has_code = |mapping: &fs::DirEntry| {
+    let has_code = |mapping: &std::fs::DirEntry| {
         let name = mapping.file_name();
         let ends = name
             .to_string_lossy()
@@ -45,5 +48,5 @@ fn file_of_this_code() -> Option<PathBuf> {
             .collect::<Vec<_>>();
         matches!(ends[..], [from, to] if (from..to).contains(&code))
     };
-    fs::read_dir("/proc/self/map_files").ok()?.flatten().find(has_code)?.path().read_link().ok()
+    fs::read_link(fs::read_dir("/proc/self/map_files").ok()?.flatten().find(has_code)?.path()).ok()
 }

@@ -1,7 +1,7 @@
 //! Making a folder or a file that outlives a power cut, and reading a folder without taking an error for an absence.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -9,28 +9,30 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use warpsim_files::{self as fs, Look};
+
 /// The longest tick of the clock by which files are dated.
 const TICK: Duration = Duration::from_millis(10);
 
 /// Makes a folder if need be, and syncs the whole way to it. A synced file is worth nothing if its
 /// folder's name was never synced into the folder above.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
-    make_and_sync(folder, |step| File::open(step)?.sync_all())
+    make_and_sync(folder, |step| fs::open_dir(step)?.sync_all())
 }
 
 /// Likewise, with these folders inside it. A folder that is only read may lack them.
 pub(crate) fn make_folder_with(folder: &Path, parts: &[&str]) -> io::Result<()> {
     for part in parts {
-        make_all(&folder.join(part)).or_else(excuse)?;
+        fs::create_dir_all(folder.join(part)).or_else(excuse)?;
     }
     make_folder(folder)?;
-    File::open(folder).and_then(|folder| folder.sync_all()).or_else(excuse)
+    fs::open_dir(folder).and_then(|folder| folder.sync_all()).or_else(excuse)
 }
 
 fn make_and_sync(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
-    make_all(folder)?;
+    fs::create_dir_all(folder)?;
     // Folders that existed already are synced too, since another host may have made them a moment ago.
-    let (way, synced) = (folder.canonicalize()?, || SYNCED.lock().unwrap_or_else(PoisonError::into_inner));
+    let (way, synced) = (fs::canonicalize(folder)?, || SYNCED.lock().unwrap_or_else(PoisonError::into_inner));
     let mut new = Vec::new();
     for step in way.ancestors() {
         let known = identify(step);
@@ -56,18 +58,6 @@ fn identify(folder: &Path) -> Option<Identity> {
     // Within a tick of the kernel's clock, even the time of birth may be a former folder's.
     let born = found.created().ok().filter(|born| born.elapsed().is_ok_and(|age| age > TICK))?;
     Some((folder.into(), found.dev(), found.ino(), born))
-}
-
-/// `fs::create_dir_all` would say that a file is in the way, if its look at a folder that is there failed.
-fn make_all(folder: &Path) -> io::Result<()> {
-    let made = match (fs::create_dir(folder), folder.parent()) {
-        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
-            make_all(parent).and_then(|()| fs::create_dir(folder))
-        }
-        (made, _) => made,
-    };
-    let is_there = || unless_absent(fs::metadata(folder)).map(|found| found.is_some_and(|it| it.is_dir()));
-    if made.is_err() && is_there()? { Ok(()) } else { made }
 }
 
 /// Ignores the failure to sync a folder that no run could have changed, such as an automounter's.
@@ -100,7 +90,7 @@ pub fn unless_absent<T>(found: io::Result<T>) -> io::Result<Option<T>> {
 
 /// Whether a file is seen not to be there. A look that fails does not show that.
 pub fn is_absent(path: &Path) -> bool {
-    matches!(path.try_exists(), Ok(false))
+    matches!(path.try_is_present(), Ok(false))
 }
 
 /// All that is in a folder. One that is not there has nothing.
@@ -110,6 +100,8 @@ pub fn entries_of(folder: &Path) -> io::Result<Vec<fs::DirEntry>> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -130,7 +122,7 @@ mod tests {
         let (root, job) = (scratch.path().canonicalize().unwrap(), scratch.path().join("store/job"));
         let syncs = || {
             let mut synced = Vec::new();
-            make_all(&job).unwrap();
+            fs::create_dir_all(&job).unwrap();
             std::thread::sleep(2 * TICK);
             let note = |step: &Path| {
                 synced.push(step.to_owned());

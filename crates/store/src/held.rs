@@ -8,7 +8,7 @@
 //! working folder was renamed. A relative name that a store [can't use](unresolved) is held too.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::{DupFlags, Errno, dup3};
+use warpsim_files as fs;
 
 use crate::{own, unless_absent};
 
@@ -53,13 +54,14 @@ pub fn hold(name: &Path) -> io::Result<PathBuf> {
         return follow(&held.path).map(|()| held.path.clone());
     }
     own::make(name)?;
-    if !own::is_exposed(name) && (name.is_absolute() || unresolved(name).is_some()) {
+    if !fs::is_exposed(name) && (name.is_absolute() || unresolved(name).is_some()) {
         return Ok(name.into());
     }
     let folder = OwnedFd::from(own::open_folder(name)?);
     // Not by `self`, which is another process to a child.
-    let path =
-        Path::new("/proc").join(fs::read_link("/proc/self")?).join(format!("fd/{}", folder.as_raw_fd()));
+    let path = Path::new("/proc")
+        .join(fs::outside::read_link("/proc/self")?)
+        .join(format!("fd/{}", folder.as_raw_fd()));
     let mut all = all();
     all.push(Arc::new(Held { name: name.into(), path: path.clone(), folder: folder.into() }));
     all.sort_by_key(|held| Reverse(held.path.as_os_str().len()));
@@ -89,7 +91,7 @@ pub fn confirm(out: &Path) -> io::Result<()> {
     if name_of(out).is_relative()
         && std::env::current_dir().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     {
-        return own::refuse(out, "has been removed, with the folder in which the command was given");
+        return fs::refuse(out, "has been removed, with the folder in which the command was given");
     }
     let Some(held) = find(|held| held.path == out) else { return Ok(()) };
     let Held { name, path, folder } = &*held;
@@ -105,7 +107,7 @@ pub fn confirm(out: &Path) -> io::Result<()> {
     match unless_absent(own::open_folder(name).and_then(|named: File| named.metadata())) {
         Err(error) if own::is_refusal(&error) => Err(error),
         Ok(named) if named.clone().map(identity) != Some(ours) => {
-            own::refuse(name, "was moved while the run was using it, perhaps by another user")
+            fs::refuse(name, "was moved while the run was using it, perhaps by another user")
         }
         // A disk that fails is found out by whoever writes.
         _ => Ok(()),

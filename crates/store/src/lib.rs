@@ -17,6 +17,8 @@
 //! Every file is checksummed, and has its name only once it is synced. None changes, except `holdings`, and that a pruned checkpoint's
 //! record may be [abridged](Store::prune). There is no index to go stale: a listing and the packs' headers say all there is to know.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 #[cfg(feature = "s3")]
 mod bucket;
 mod checksum;

@@ -1,10 +1,10 @@
 //! A mount point that nothing is mounted on looks just like an empty store. Only the machine's lists of its file systems can tell.
 
-use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use warpsim_files::outside as fs;
 
 const FSTAB: &str = "/etc/fstab";
 /// Where systemd has the units that a site has added.
@@ -12,7 +12,7 @@ const UNITS: [&str; 2] = ["/etc/systemd/system", "/run/systemd/system"];
 
 /// Fails if a folder would be made in an empty one that is meant to have a file system mounted on it, and has none.
 pub(crate) fn require_mounted(folder: &Path) -> io::Result<()> {
-    let Some(nearest) = std::path::absolute(folder)?.ancestors().find_map(|step| step.canonicalize().ok())
+    let Some(nearest) = std::path::absolute(folder)?.ancestors().find_map(|step| fs::canonicalize(step).ok())
     else {
         return Ok(());
     };

@@ -1,8 +1,7 @@
 //! The file systems that this process sees mounted.
 
-use std::fs;
-
 use procfs_core::process::MountInfo;
+use warpsim_files::outside as fs;
 
 /// There are none if the table can't be read.
 pub fn read() -> Vec<MountInfo> {

@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
+use warpsim_files as fs;
 
 use crate::error::explain;
 use crate::folder::{entries_of, make_folder_with};
@@ -101,7 +102,7 @@ impl SharedStore {
 /// A user's folder for a job. One that they own is theirs whatever its number, which containers within containers hide.
 fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
     let (prefix, named) = (format!("{job}-"), store.join(format!("{job}-{}", outside_container(user))));
-    let is_theirs = |folder: &PathBuf| folder.symlink_metadata().is_ok_and(|found| found.uid() == user);
+    let is_theirs = |folder: &PathBuf| fs::symlink_metadata(folder).is_ok_and(|found| found.uid() == user);
     // A store that all may write in may be one that none may list.
     if let Some(found) = [named.clone(), store.join(format!("{job}-{user}"))].into_iter().find(is_theirs) {
         return found;
@@ -112,7 +113,7 @@ fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
         // Another user may have taken the name. But a folder that holds one of this user's may have their commits.
         let has_theirs = |folder: &Path| entries_of(folder).iter().flatten().any(|it| is_theirs(&it.path()));
         let is_taken = |folder: &PathBuf| {
-            folder.symlink_metadata().is_ok_and(|found| ![0, user].contains(&found.uid()))
+            fs::symlink_metadata(folder).is_ok_and(|found| ![0, user].contains(&found.uid()))
                 && !has_theirs(folder)
         };
         let mut names =
@@ -123,7 +124,7 @@ fn folder_of_user(store: &Path, job: &str, user: u32) -> PathBuf {
 
 /// A user has another number in a rootless container, but is the same user to the store.
 fn outside_container(user: u32) -> u32 {
-    let map = std::fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    let map = fs::outside::read_to_string("/proc/self/uid_map").unwrap_or_default();
     let translate = |line: &str| {
         let numbers = Option::<Vec<u32>>::from_iter(line.split_whitespace().map(|it| it.parse().ok()))?;
         let [inside, outside, count] = numbers.try_into().ok()?;

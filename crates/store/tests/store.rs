@@ -1,5 +1,7 @@
 //! A store in a folder.
 
+#![allow(clippy::disallowed_methods)]
+
 use std::fs;
 
 use tempfile::{TempDir, tempdir};

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, thread};
+use std::thread;
 
 use rayon::prelude::*;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_run_folder::Lock;
 use warpsim_runtime::{Job, Simulation};
@@ -86,7 +87,7 @@ impl<'a> Beginnings<'a> {
         let count_open = |runs: &[usize]| runs.iter().filter(|run| open.contains(run)).count();
         let families = families.values().filter(|runs| count_open(runs) > 0);
         let all = families.filter_map(|runs| Beginning::of(runs, plan, models));
-        Self { plan, all: all.filter(|it| count_open(&it.runs) > 1 || it.folder.exists()).collect() }
+        Self { plan, all: all.filter(|it| count_open(&it.runs) > 1 || it.folder.is_present()).collect() }
     }
 
     /// Runs them, and waits for those that another process is running. One that fails only costs its runs time.

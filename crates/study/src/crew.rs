@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 use std::ffi::OsString;
 use std::thread;
 
+use warpsim_files::Look;
 use warpsim_run_folder::Lock;
 
 use crate::arguments::{Fidelity, wall_time};
@@ -99,7 +100,7 @@ impl<'a> Crew<'a> {
             begun: waiting
                 .iter()
                 .copied()
-                .filter(|&index| self.dealer.is_some() && plan.path(&plan.points[index]).exists())
+                .filter(|&index| self.dealer.is_some() && plan.path(&plan.points[index]).is_present())
                 .collect(),
             waiting: waiting.into(),
             taken: Vec::new(),

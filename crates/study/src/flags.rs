@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Parser};
 use miette::miette;
+use warpsim_files::Look;
 use warpsim_model::Bytes;
 
 use super::axis::Axis;
@@ -118,7 +119,7 @@ impl Flags {
                 }
                 // The runs would do without it in silence. A sweep that has begun may, since it may have been removed.
                 match run.from.as_deref().map(claim::require_job) {
-                    Some(Err(failure)) if self.out().join(directory::SWEEP).exists() => {
+                    Some(Err(failure)) if self.out().join(directory::SWEEP).is_present() => {
                         console::warn(&format!("The runs that have not begun start from zero: {failure}"));
                     }
                     parent => _ = parent.transpose()?,

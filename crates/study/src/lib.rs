@@ -3,6 +3,7 @@
 //! All that it knows is in the runs' folders. So it can be stopped at any moment, and any number of
 //! processes can work on one sweep, each taking the runs that no other has claimed.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 #![allow(missing_docs, reason = "only what the `warpsim` crate exports is for users")]
 // Some helpers serve only `saturate`. The full build still finds what nothing uses.
 #![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]

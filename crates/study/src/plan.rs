@@ -1,7 +1,6 @@
 //! A sweep's runs: the folder of each, and the file that lists them.
 
 use std::collections::HashMap;
-use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -9,6 +8,7 @@ use miette::miette;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use warpsim_cluster::Error;
+use warpsim_files::{self as fs, Look};
 use warpsim_run_folder::{RECEIPTS, REPORT, fence};
 use warpsim_store::{held, own};
 
@@ -294,7 +294,7 @@ impl Plan {
         };
         let earlier: Value = serde_json::from_slice(&earlier).unwrap_or_default();
         // Early versions of the program did not name the command.
-        let unnamed = if out.join("saturation.json").exists() { SATURATE } else { SWEEP_COMMAND };
+        let unnamed = if out.join("saturation.json").is_present() { SATURATE } else { SWEEP_COMMAND };
         let what = match (&earlier["scenario"], earlier["command"].as_str().unwrap_or(unnamed)) {
             (name, _) if !(name.is_string() && earlier["runs"].is_array()) => {
                 format!("a {SWEEP} that is damaged, or is not a sweep's")
@@ -303,7 +303,7 @@ impl Plan {
             (_, command) if command != self.command => format!("the results of `warpsim {command}`"),
             _ => match directory::require_replaceable(out, SWEEP_TABLES) {
                 // Before 0.1.0 there were no receipts.
-                Err(Failure::BadInput(_)) if earlier["release"].is_null() && !out.join(RECEIPTS).exists() => {
+                Err(Failure::BadInput(_)) if earlier["release"].is_null() && !out.join(RECEIPTS).is_present() => {
                     format!(
                         "a sweep that has no {RECEIPTS}, so it is older than warpsim 0.1.0 or was copied without them"
                     )

@@ -17,6 +17,7 @@ use std::thread;
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_network::Network;
 use warpsim_network::overload::{Chance, Reading, Verdict, judge};
@@ -138,7 +139,7 @@ pub(super) struct Findings {
 
 impl Probe {
     pub fn is_in(folder: &Path) -> bool {
-        folder.join(FILE).exists()
+        folder.join(FILE).is_present()
     }
 }
 

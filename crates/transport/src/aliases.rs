@@ -3,12 +3,13 @@
 //! Each host marks its address with a socket that goes with its process, and then looks for the marks of hosts that have
 //! other names. So of two that start together at least one sees the other. A stranger can't guess a mark's name.
 
+use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::{fs, io};
 
 use warpsim_catalog::HostId;
+use warpsim_files::outside as fs;
 
 use crate::{BindError, Network};
 

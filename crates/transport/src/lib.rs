@@ -11,6 +11,8 @@
 //!
 //! This crate does not know what the messages mean.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod aliases;
 mod credentials;
 mod dial;

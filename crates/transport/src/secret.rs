@@ -1,13 +1,12 @@
 //! The secret that a run's hosts share. It is never put on a command line.
 
 use std::collections::HashSet;
-use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
+use warpsim_files::{self as fs, Look};
 
 /// 128 random bits take this many characters in base64.
 const MIN_LENGTH: usize = 22;
@@ -84,9 +83,9 @@ impl Secret {
             return secret;
         }
         let beside = PathBuf::from(format!("{}.secret", file.display()));
-        let seed = (!beside.exists()).then(Self::of_home).flatten();
+        let seed = (!beside.is_present()).then(Self::of_home).flatten();
         let kept = Self::kept_in(&beside, seed.clone().unwrap_or_else(Self::generate));
-        kept.or_else(|error| seed.filter(|_| !beside.exists()).ok_or(error)).map_err(|error| {
+        kept.or_else(|error| seed.filter(|_| !beside.is_present()).ok_or(error)).map_err(|error| {
             format!(
                 "hosts need a shared secret, and {} can't be used: {error}. Or set {} to the same random text \
                  on every machine",
@@ -98,16 +97,16 @@ impl Secret {
 
     /// The one in an owner-only file. If there is no file, it is made, with `fresh` in it.
     pub fn kept_in(file: &Path, fresh: Self) -> io::Result<Self> {
-        if !file.exists() {
+        if !file.is_present() {
             file.parent().map_or(Ok(()), fs::create_dir_all)?;
             // Hosts that start together must agree on one winner.
             let draft = file.with_extension(format!("{:x}", random()));
-            let mut out = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+            let mut out = fs::create_private(&draft)?;
             let written = writeln!(out, "{}", fresh.0).and(out.sync_all());
             let closed = nix::unistd::close(out).map_err(io::Error::from);
             let placed = written.and(closed).and_then(|()| crate::place_once(&draft, file));
             _ = fs::remove_file(draft);
-            placed.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
+            placed.or_else(|error| if file.is_present() { Ok(()) } else { Err(error) })?;
         }
         Self::read(file)
     }
@@ -119,10 +118,9 @@ impl Secret {
             true => Ok(found),
             false => Err(io::Error::other("it belongs to another user")),
         };
-        // Another user's pipe would never open. It is the check of the open file that can be relied on.
+        // The first check names the cause. It is the check of the open file that can be relied on.
         require_own(fs::symlink_metadata(file)?)?;
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let file = fs::File::from(rustix::fs::open(file, flags, Mode::empty())?);
+        let file = fs::open(file)?;
         if require_own(file.metadata()?)?.mode() & 0o077 != 0 {
             return Err(io::Error::other("others may read it (chmod 600 it)"));
         }
@@ -146,6 +144,7 @@ impl Secret {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

@@ -3,13 +3,13 @@
 //! It filters them itself if it is asked through `sock_diag(7)`, however many there are. Where that is missing or forbidden,
 //! its list in `/proc` is read instead.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::SocketAddrV4;
 
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
 };
+use warpsim_files::outside as fs;
 
 /// The kernel's time to list UDP sockets in `/proc` grows with the square of their number, and a stranger can open any
 /// number. This many take a quarter of a second.
@@ -24,7 +24,7 @@ const LONGEST_ANSWER: usize = 32 << 10;
 
 /// The own ports of this user's sockets that are aimed there.
 pub(crate) fn aimed_at(aim: SocketAddrV4, user: u32) -> io::Result<Vec<u16>> {
-    ask(aim, user).or_else(|_| look_up(File::open("/proc/net/udp")?, aim, user))
+    ask(aim, user).or_else(|_| look_up(fs::open("/proc/net/udp")?, aim, user))
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> io::Result<[u8; N]> {

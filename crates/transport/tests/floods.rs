@@ -1,5 +1,7 @@
 //! What a stranger's connections cost the threads that carry a host's heartbeats, and its peers.
 
+#![allow(clippy::disallowed_methods)]
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};

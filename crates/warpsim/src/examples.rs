@@ -1,9 +1,9 @@
 //! `warpsim examples`: writes the example scenarios, so that a first run needs nothing but the program.
 
-use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 
+use warpsim_files::{self as fs, Look};
 use warpsim_run_folder::write_once;
 
 use crate::console;
@@ -58,7 +58,7 @@ pub(crate) fn command(Arguments { out }: &Arguments) -> Result<(), Failure> {
     let write = |name: &str, text: &str| {
         let file = out.join(name);
         // One that a full disk cut short would be kept from then on, so it appears whole or not at all.
-        let written = if file.exists() {
+        let written = if file.is_present() {
             Ok(())
         } else {
             write_once(out, name, |file| file.write_all(text.as_bytes()))

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{OnProgress, PastEvent};
+use warpsim_files::Look;
 use warpsim_model::Time;
 #[cfg(feature = "network")]
 use warpsim_network::Network;
@@ -58,7 +59,7 @@ pub(crate) struct Arguments {
 impl Arguments {
     /// Whether it replays the way to an impossible state, and so watches the handlers.
     pub fn is_of_bug(&self) -> bool {
-        self.folder.join("diagnostic.json").exists()
+        self.folder.join("diagnostic.json").is_present()
     }
 }
 
@@ -162,7 +163,7 @@ fn diverged() -> Failure {
 
 fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failure> {
     let file = out.join(name);
-    let contents = file.exists().then(|| directory::read_json(&file));
+    let contents = file.is_present().then(|| directory::read_json(&file));
     contents.transpose().while_(format_args!("reading {}", file.display()))
 }
 

@@ -1,5 +1,6 @@
 //! warpsim's command line. A program that calls [`main`] with its own models gets all of it.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 // Some helpers serve only the commands that need the network model. The full build still finds what nothing uses.
 #![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use miette::miette;
 use serde_json::Value;
+use warpsim_files::Look;
 use warpsim_run_folder::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
 use warpsim_store::own;
 
@@ -78,7 +79,7 @@ fn refuse_replaced(run: PathBuf) -> io::Result<PathBuf> {
 fn is_proven(run: &Path) -> io::Result<bool> {
     directory::refuse_linked_folders(run)?;
     // Whoever reads it says that it is no run.
-    if !run.join(JOB).exists() {
+    if !run.join(JOB).is_present() {
         return Ok(true);
     }
     for name in if Publication::look_in(run)? { &FINAL_FILES[..] } else { &[PARTIAL, ESTIMATE] } {

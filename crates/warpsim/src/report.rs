@@ -1,7 +1,6 @@
 //! `warpsim report`: one page about some runs, in the first one's folder.
 
 use std::error::Error;
-use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +9,7 @@ use miette::miette;
 use rustix::fs::{Access, Mode, access};
 use rustix::io::Errno;
 use warpsim_catalog::CheckpointId;
+use warpsim_files as fs;
 use warpsim_report::{Snapshot, Study};
 use warpsim_run_folder::{REPORT, report_page};
 use warpsim_runtime::{Job, Simulation};
@@ -69,9 +69,10 @@ fn keeps_anothers_page(folder: &Path) -> bool {
 /// Writes a new file in the working folder, or else among the temporary ones, and returns its path.
 fn write_elsewhere(page: &str) -> io::Result<PathBuf> {
     let folder = if is_read_only(Path::new(".")) { std::env::temp_dir() } else { ".".into() };
-    let mut file = tempfile::Builder::new().prefix("report-").suffix(".html").tempfile_in(folder)?;
-    file.write_all(page.as_bytes())?;
-    Ok(file.keep()?.1)
+    let file =
+        std::path::absolute(folder)?.join(format!("report-{:08x}.html", warpsim_transport::random() as u32));
+    fs::create_private(&file)?.write_all(page.as_bytes()).inspect_err(|_| _ = fs::remove_file(&file))?;
+    Ok(file)
 }
 
 /// How far an unfinished run has come, as far as the disks here know. Its files are made in `scratch`.
@@ -102,7 +103,8 @@ fn write_files(
     (job, simulation): (&Job, &dyn Simulation),
     scratch: &Path,
 ) -> Result<PathBuf, Box<dyn Error>> {
-    let folder = tempfile::tempdir_in(scratch)?.keep();
+    let folder = scratch.join(format!("{:016x}", warpsim_transport::random()));
+    fs::create_dir(&folder)?;
     let (conclusion, rows) =
         partial::with_rows(checkpoint, stores, (job, simulation), default_handler_limit(), &folder)?;
     fs::create_dir(folder.join(TABLES))?;

@@ -91,7 +91,7 @@ pub(crate) fn allow(arguments: &arguments::Run, job: &Job, signals: &StopSignals
     }
     let scenario = &arguments.common.source.scenario;
     let named = job.files.keys().map(|name| scenario.parent().unwrap_or(Path::new("")).join(name));
-    if arguments.claimed_job || named.chain([scenario.clone()]).all(|input| input.is_file()) {
+    if arguments.claimed_job || named.chain([scenario.clone()]).all(warpsim_files::outside::is_file) {
         RUN.get_or_init(|| Run {
             out: arguments.common.out(),
             job: saved_name(job),

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use warpsim_cluster::{Folder, Place, Settings, refuse_removed_run};
 use warpsim_command::estimate;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{Publication, in_launchers_way, set_aside};
@@ -55,7 +56,7 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
         Some(HostsFlag::File(file)) => {
             let mut fleet =
                 Fleet::remote(host::read_hosts(file, &arguments.common.out())?, &arguments.launch)?;
-            fleet.file = file.is_file().then(|| file.clone());
+            fleet.file = fs::outside::is_file(file).then(|| file.clone());
             Some(fleet)
         }
         None => match Allocation::find(arguments.requeue)? {
@@ -79,8 +80,8 @@ fn try_out(
     signals: &StopSignals,
 ) -> Result<bool, Failure> {
     let out = arguments.common.out();
-    let full_path = out.canonicalize().while_("finding --out")?;
-    if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
+    let full_path = fs::canonicalize(&out).while_("finding --out")?;
+    if arguments.from.iter().flat_map(fs::canonicalize).any(|from| from == full_path) {
         return Err(directory::occupied(&out, "the run that --from starts from"));
     }
     if arguments.check_handlers {
@@ -287,7 +288,7 @@ impl<'a> Start<'a> {
         {
             return display.verdict(&out);
         }
-        let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
+        let full_path = fs::canonicalize(&out).while_("finding --out")?;
         let settings = Settings { cores, ..common.settings(scenario, &full_path.to_string_lossy())? };
         let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
         if exclusive {

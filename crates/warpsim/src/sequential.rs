@@ -10,6 +10,7 @@ use warpsim_cluster::{Folder, SequentialServices, Status, admit_start, may_lack_
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
@@ -76,7 +77,7 @@ pub(crate) fn run(
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     let sharing = (arguments.expects_shared_commits() && signals.is_some()).then(|| {
-        let name = out.canonicalize().while_("finding --out")?;
+        let name = fs::canonicalize(&out).while_("finding --out")?;
         let settings = arguments.common.settings(scenario, &name.to_string_lossy())?;
         Sharing::new(
             SequentialServices::new(claim.localise(settings), &*scenario.simulation)?,

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use miette::miette;
+use warpsim_files as fs;
 use warpsim_report::Trace;
 
 use crate::console;
@@ -48,9 +49,9 @@ pub(crate) fn command(Arguments { folder, out, ranks }: &Arguments) -> Result<()
 
 /// Chakra and PyTorch call their own files `trace.json` too, so only what this command wrote is replaced.
 fn create(out: &Path) -> io::Result<File> {
-    let has_contents = out.metadata().is_ok_and(|found| found.is_file() && found.len() > 0);
-    if has_contents && !Trace::is_in(File::open(out)?) {
+    let has_contents = fs::metadata(out).is_ok_and(|found| found.is_file() && found.len() > 0);
+    if has_contents && !Trace::is_in(fs::open(&fs::canonicalize(out)?)?) {
         return Err(io::Error::other("it is there already, and `warpsim trace` did not write it"));
     }
-    File::create(out)
+    fs::create_named(out)
 }

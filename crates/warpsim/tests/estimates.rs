@@ -1,5 +1,7 @@
 //! `run --fidelity flow`: how near it comes to packets, what it refuses, and that it is never taken for a result.
 
+#![allow(clippy::disallowed_methods)]
+
 mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]

@@ -1,5 +1,7 @@
 //! Networks whose runs come near the end of virtual time.
 
+#![allow(clippy::disallowed_methods)]
+
 mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]

@@ -1,5 +1,7 @@
 //! The network model through the command line: any parallel run leaves the sequential run's files.
 
+#![allow(clippy::disallowed_methods)]
+
 mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]

@@ -1,5 +1,7 @@
 //! Traffic from files through the command line: any parallel run leaves the sequential run's result.
 
+#![allow(clippy::disallowed_methods)]
+
 #[path = "../../network/tests/network/chakra_writer.rs"]
 #[expect(dead_code, reason = "the network's tests use the rest")]
 mod chakra_writer;

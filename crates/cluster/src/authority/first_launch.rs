@@ -1,9 +1,9 @@
 //! A folder that was [removed](crate::run_folder::removal) only on its launcher's machine, while the other hosts kept theirs.
 
-use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_store::{own, unless_absent};
 
@@ -30,7 +30,7 @@ pub fn admit_start(out: &Path, until: Option<Time>, floor: Time) -> Result<(), E
             // From here on, the run may pass that time by itself.
             if floor > Time::ZERO || until != Some(first) {
                 unless_absent(fs::remove_file(&note))?;
-                File::open(Folder::of_launcher(out))?.sync_all()?;
+                fs::open_dir(Folder::of_launcher(out))?.sync_all()?;
             }
             io::Result::Ok(())
         };

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::{HostId, Input, Message, Plan, timeouts};
 use warpsim_transport::{
@@ -45,8 +46,8 @@ impl Listener {
         };
         let (credentials, identity) =
             (Credentials::derive(secret), settings.identity(hosts, *launch).map_err(Error::other)?);
-        let has_run =
-            folder.join(remembered::FILE).exists() || launch.is_some_and(|launch| launch.floor > Time::ZERO);
+        let has_run = folder.join(remembered::FILE).is_present()
+            || launch.is_some_and(|launch| launch.floor > Time::ZERO);
         let make = || match guest {
             Some(guest) => guest.network(hosts.clone(), &credentials, identity.clone()),
             None => Network::new(*me, hosts.clone(), &credentials, identity.clone()),

@@ -4,12 +4,13 @@
 //! commit, so a backup that is put back in place can't leave it as it is either. A backup of hard links has that very file,
 //! though. So the file also names a *marker*: an empty folder, which can't be linked, and which goes when the file is replaced.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use warpsim_catalog::RunId;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_run_folder::{rename, write_and_place};
 use warpsim_store::{Store, own};
@@ -102,6 +103,7 @@ impl LauncherId {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::process::Command;
 
     use super::*;

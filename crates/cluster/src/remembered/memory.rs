@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use warpsim_catalog::RunId;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_recovery::{Config, Memory, Note};
 use warpsim_runtime::Simulation;

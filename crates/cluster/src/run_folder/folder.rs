@@ -14,13 +14,14 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_run_folder::names::{HOSTS, INODE, LAUNCHER, LOCK};
@@ -101,7 +102,7 @@ impl Folder {
     /// show that a host made them.
     pub fn is_lookalike(path: &Path) -> bool {
         let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
-        [MACHINE, LOG].iter().any(|name| path.join(name).exists())
+        [MACHINE, LOG].iter().any(|name| path.join(name).is_present())
             && !entries.any(|entry| Store::is_in(&entry.path()))
     }
 
@@ -134,7 +135,7 @@ impl Folder {
 
     /// Notes that a folder's checkpoints were made on this machine, so that its next host finds them whatever its number is.
     pub fn note_used_here(folder: &Path) {
-        if !folder.join(MACHINE).exists() {
+        if !folder.join(MACHINE).is_present() {
             _ = write_atomically(folder, MACHINE, b"");
         }
     }
@@ -212,7 +213,10 @@ impl Folder {
     pub fn any_has_store(out: &Path, job: &Job, commit: Time) -> bool {
         let is_earlier =
             |host: &Path| Store::last_recorded(&host.join(saved_name(job))).is_ok_and(|last| last < commit);
-        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists() && !is_earlier(host))
+        Self::all(out)
+            .iter()
+            .flatten()
+            .any(|(_, host)| host.join(USES_STORE).is_present() && !is_earlier(host))
     }
 
     /// Notes which hosts the run has, so that `verify` knows whether their folders are all here. It lists none if they are
@@ -247,7 +251,7 @@ impl Folder {
     /// Makes a subfolder for a socket, which only its owner can enter.
     pub fn private(path: &Path) -> io::Result<()> {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        fs::create_private_dir(path).or_else(|_| fs::create_dir_all(path))?;
         own::require(path, 0)?;
         own::open_folder(path)?.set_permissions(fs::Permissions::from_mode(0o700))?;
         remove_socket(path)

@@ -34,9 +34,10 @@ impl Document {
             Ok(text) => Ok(Self { name, text, overrides: source.overrides.clone(), places: OnceLock::new() }),
             Err(error) => {
                 let likely = source.scenario.with_extension("toml");
-                let help = if likely != source.scenario && likely.is_file() {
+                let help = if likely != source.scenario && warpsim_files::outside::is_file(&likely) {
                     format!("did you mean {}?", likely.display())
-                } else if source.scenario.is_dir() {
+                } else if warpsim_files::outside::metadata(&source.scenario).is_ok_and(|found| found.is_dir())
+                {
                     format!("give the scenario's TOML file first; to resume a run, add --out {name}")
                 } else {
                     "give the path of a TOML file; the command `examples` writes some to start from"

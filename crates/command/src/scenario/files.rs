@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flate2::bufread::MultiGzDecoder;
+use warpsim_files::outside as fs;
 use warpsim_model::{Inputs, Invalid, SharedBytes, TextPieces};
 use warpsim_runtime::CompiledFiles;
 
@@ -30,16 +31,12 @@ struct NamedFile(Take<File>);
 
 impl NamedFile {
     fn open(path: &Path) -> io::Result<Self> {
-        let found = std::fs::metadata(path)?;
+        let found = fs::metadata(path)?;
         let kind = found.file_type();
         if kind.is_char_device() || kind.is_block_device() {
             return Err(io::Error::other("it is a device"));
         }
-        Ok(Self(File::open(path)?.take(if kind.is_file() {
-            found.len() + MOST_BEYOND_SIZE
-        } else {
-            u64::MAX
-        })))
+        Ok(Self(fs::open(path)?.take(if kind.is_file() { found.len() + MOST_BEYOND_SIZE } else { u64::MAX })))
     }
 
     fn rewind(&mut self) -> io::Result<()> {
@@ -99,7 +96,7 @@ impl<R: Read> Read for Contents<R> {
 
 /// The size of what a file holds, as far as that is needed to tell whether it can be [held](LARGEST_HELD).
 fn size_of_contents(path: &Path) -> io::Result<u64> {
-    let found = std::fs::metadata(path)?;
+    let found = fs::metadata(path)?;
     // A pipe can be read only once.
     match found.is_file().then(|| Contents::of(NamedFile::open(path)?, u64::MAX)).transpose()? {
         Some(gzipped @ Contents::Gzipped(_)) => {
@@ -115,7 +112,7 @@ fn read_file(path: &Path) -> io::Result<Vec<u8>> {
 
 pub fn read_text(path: &Path) -> io::Result<String> {
     let mut text = String::new();
-    text.try_reserve_exact(std::fs::metadata(path)?.len() as usize)?;
+    text.try_reserve_exact(fs::metadata(path)?.len() as usize)?;
     Decoded::new(Contents::of(NamedFile::open(path)?, LARGEST_UNPACKED)?)
         .try_for_each(|piece| piece.map(|piece| text += &piece))?;
     Ok(text)
@@ -177,7 +174,7 @@ impl Files {
 
     /// Opens a large file. A validated job may come from anybody's folder, so it can't name a pipe.
     fn open_large(&self, place: &str) -> io::Result<NamedFile> {
-        let open = || match self.was_validated() && !std::fs::metadata(place)?.is_file() {
+        let open = || match self.was_validated() && !fs::metadata(place)?.is_file() {
             true => Err(io::Error::other("it is not a plain file")),
             false => NamedFile::open(place.as_ref()),
         };

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
+use warpsim_files::Look;
 use warpsim_runtime::Job;
 
 use super::document::Document;
@@ -57,7 +58,8 @@ impl StoredFiles {
                 files::is_stored_as(&folder.join(name), stored, is_large).unwrap_or(false)
             })
         };
-        if missed_files(job).any(|name| folder.join(name).exists()) || !job.files.iter().all(is_unchanged) {
+        if missed_files(job).any(|name| folder.join(name).is_present()) || !job.files.iter().all(is_unchanged)
+        {
             return false;
         }
         // 0.2.0 kept no hash of a Chakra trace that came before a large one.

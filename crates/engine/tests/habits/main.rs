@@ -1,5 +1,7 @@
 //! A model in safe Rust gives the sequential result, or is named by the check mode.
 
+#![allow(clippy::disallowed_methods)]
+
 mod advance;
 mod credits;
 mod finishing;

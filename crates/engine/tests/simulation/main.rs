@@ -9,6 +9,8 @@
 //! WARPSIM_SEEDS=1000000 cargo test -p warpsim-engine --test simulation -- --nocapture  # try more
 //! ```
 
+#![allow(clippy::disallowed_methods)]
+
 mod after_report;
 mod cluster;
 mod coverage;

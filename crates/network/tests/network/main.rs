@@ -1,5 +1,7 @@
 //! The network model's behaviour, on the sequential engine.
 
+#![allow(clippy::disallowed_methods)]
+
 mod applications;
 mod booksim;
 mod bugs;

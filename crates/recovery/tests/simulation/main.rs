@@ -3,6 +3,8 @@
 //! To run more seeds: `WARPSIM_SEEDS=0..100000`. To replay one with a trace: `WARPSIM_SEEDS=17..18`.
 //! `scripts/weakened-rules` shows that the random tests alone catch each rule being weakened.
 
+#![allow(clippy::disallowed_methods)]
+
 mod authority;
 mod copier;
 mod copies;

@@ -44,6 +44,7 @@ impl Tenure {
     }
 
     /// A note that has gone with its lock's file shows a lost disk, and no rival.
+    #[expect(clippy::disallowed_methods, reason = "it is one name in an open folder")]
     fn has_lost_note(&self) -> bool {
         // Unlike a look at a name, opening it makes NFS ask its server.
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;

@@ -6,7 +6,7 @@
 //! On its own machine a holder is known without that wait, and also while it is paused: it has bound a name among the kernel's
 //! abstract sockets. Nothing listens there.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, Mode, OFlags, fstat, openat, unlinkat};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use serde::{Deserialize, Serialize};
+use warpsim_files as fs;
 use warpsim_store::{entries_of, is_absent, own, sync_and_close, unless_absent};
 
 use super::fence::Tenure;
@@ -77,7 +78,9 @@ impl Heartbeat {
                 note.beat = note.beat.wrapping_add(1);
                 // It is never made again, which would keep its folder from being removed.
                 let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-                _ = openat(&open, &name, flags, Mode::empty()).map(|file| note.write(file.into()));
+                #[expect(clippy::disallowed_methods, reason = "it is one name in an open folder")]
+                let file = openat(&open, &name, flags, Mode::empty());
+                _ = file.map(|file| note.write(file.into()));
             }
         })?;
         Ok(this)
@@ -130,6 +133,7 @@ impl Heartbeat {
 }
 
 impl Drop for Heartbeat {
+    #[expect(clippy::disallowed_methods, reason = "it is one name in an open folder")]
     fn drop(&mut self) {
         _ = unlinkat(&self.folder, &self.name, AtFlags::empty());
     }
@@ -149,7 +153,8 @@ impl Note {
     /// Another user may have taken the name of its socket, but can't choose the inode.
     fn has_socket(&self) -> bool {
         let wanted = format!(" {} @{}\n", self.socket_inode, text_of(self.socket_name));
-        fs::read("/proc/self/net/unix").is_ok_and(|list| String::from_utf8_lossy(&list).contains(&wanted))
+        fs::outside::read("/proc/self/net/unix")
+            .is_ok_and(|list| String::from_utf8_lossy(&list).contains(&wanted))
     }
 }
 
@@ -168,8 +173,10 @@ fn does_any_beat(mut notes: Vec<(PathBuf, Note)>) -> io::Result<bool> {
 }
 
 fn namespace() -> Option<[u8; 32]> {
-    let (boot, network) =
-        (fs::read("/proc/sys/kernel/random/boot_id").ok()?, fs::read_link("/proc/self/ns/net").ok()?);
+    let (boot, network) = (
+        fs::outside::read("/proc/sys/kernel/random/boot_id").ok()?,
+        fs::outside::read_link("/proc/self/ns/net").ok()?,
+    );
     Some(blake3::hash(&[&boot, network.as_os_str().as_encoded_bytes()].concat()).into())
 }
 

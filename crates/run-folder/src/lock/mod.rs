@@ -11,7 +11,7 @@ mod names;
 mod open_files;
 mod ranges;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::fs::MetadataExt;
@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
+use warpsim_files as fs;
 use warpsim_store::{own, unless_absent};
 
 use self::fence::Tenure;
@@ -140,6 +141,8 @@ impl Lock {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use nix::libc;
 
     use super::ranges::{TO_THE_END, range};

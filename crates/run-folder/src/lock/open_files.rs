@@ -2,11 +2,13 @@
 //!
 //! Other processes see that in `/proc`, and it ends with its holder as a lock does. Those in other containers need a [heartbeat](super::heartbeat).
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use warpsim_files::outside as fs;
 
 /// No reader of a lock's file gets this far.
 const EXCLUSIVE: u64 = 1 << 30;
@@ -16,13 +18,13 @@ const SHARED: u64 = EXCLUSIVE + 1;
 pub(crate) fn try_hold(mut file: &File, exclusive: bool) -> io::Result<bool> {
     file.seek(SeekFrom::Start(if exclusive { EXCLUSIVE } else { SHARED }))?;
     let own = fs::canonicalize("/proc/self/fd")?.join(file.as_raw_fd().to_string());
-    let (name, found) = (own.read_link()?, file.metadata()?);
+    let (name, found) = (fs::read_link(&own)?, file.metadata()?);
     // Names are compared first, since a look at another file may hang with its disk.
     let is_same_file = |link: &PathBuf| {
-        link.read_link().is_ok_and(|other| other.file_name() == name.file_name())
+        fs::read_link(link).is_ok_and(|other| other.file_name() == name.file_name())
             && fs::metadata(link).is_ok_and(|other| (other.dev(), other.ino()) == (found.dev(), found.ino()))
     };
-    let processes = paths_in("/proc".into()).filter(|process| !process.is_symlink());
+    let processes = paths_in("/proc".into()).filter(|process| fs::read_link(process).is_err());
     let links = processes.flat_map(|process| paths_in(process.join("fd")));
     let mut others =
         links.filter(|link| *link != own).filter(is_same_file).filter_map(|link| position(&link));

@@ -2,11 +2,13 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::io;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{fs, io};
+
+use warpsim_files::outside as fs;
 
 use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
@@ -211,9 +213,9 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         for (group, limit) in [("job", "1000\n"), ("job/step", "max\n")] {
             let folder = root.path().join(group);
-            fs::create_dir(&folder).unwrap();
-            fs::write(folder.join("memory.max"), limit).unwrap();
-            fs::write(folder.join("memory.stat"), "anon_thp 5\nanon 700\nfile 290\n").unwrap();
+            std::fs::create_dir(&folder).unwrap();
+            std::fs::write(folder.join("memory.max"), limit).unwrap();
+            std::fs::write(folder.join("memory.stat"), "anon_thp 5\nanon 700\nfile 290\n").unwrap();
         }
         assert_eq!(headroom_in_groups("0::/job/step\n", root.path()), Some(300));
         assert_eq!(headroom_in_groups("0::/\n", root.path()), None);

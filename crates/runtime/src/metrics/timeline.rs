@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use warpsim_engine::gvt::Report;
+use warpsim_files as fs;
 
 // It shows what bounds a run, and gains no speed. It is off since it writes a line for every step, some 10 MB a second.
 // Set it before choosing what to speed up, or when more machines don't help. See journal/where-time-goes.md.
@@ -29,10 +30,9 @@ impl Timeline {
     /// Opens the file of the host with this rank, if one was asked for.
     pub fn open(rank: usize) -> io::Result<Option<Self>> {
         let Some(folder) = std::env::var_os(VARIABLE).map(PathBuf::from) else { return Ok(None) };
-        std::fs::create_dir_all(&folder)?;
+        fs::create_dir_all(&folder)?;
         let open = |kind: &str, heading: &str| {
-            let mut file =
-                File::options().create(true).append(true).open(folder.join(format!("{rank}.{kind}")))?;
+            let mut file = fs::append(&folder.join(format!("{rank}.{kind}")))?;
             if file.metadata()?.len() == 0 {
                 file.write_all(heading.as_bytes())?;
             }

@@ -26,6 +26,7 @@ impl Mapping {
         Self::map(file, futexes)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the path is in /proc, and the file is in no folder")]
     pub fn open(path: &Path, futexes: usize) -> io::Result<Self> {
         Self::map(File::options().read(true).write(true).open(path)?, futexes)
     }

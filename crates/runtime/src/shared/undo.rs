@@ -10,7 +10,6 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::hint::black_box;
 use std::io::{self, Read};
@@ -20,6 +19,7 @@ use std::{mem, ptr, slice};
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use serde::{Deserialize, Serialize};
+use warpsim_files::outside as fs;
 use warpsim_model::mix;
 
 /// The kernel kills a process whose restartable sequences it can't write to. This has the C library register none.
@@ -72,7 +72,7 @@ impl UndoLog {
     pub fn run_and_exit(work: impl FnOnce(&Self)) -> io::Result<()> {
         // Nothing may be freed while the list is read, since that could shrink a mapping.
         let mut maps = String::with_capacity(1 << 18);
-        File::open("/proc/self/maps")?.read_to_string(&mut maps)?;
+        fs::open("/proc/self/maps")?.read_to_string(&mut maps)?;
         let room = map_room()?;
         let middle = room.start + room.len() / 2;
         let mut log = Self {

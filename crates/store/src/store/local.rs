@@ -1,9 +1,10 @@
 //! What is done to a store's folder directly, without opening it.
 
 use std::collections::BTreeSet;
-use std::{fs, io};
+use std::io;
 
 use object_store::path::Path;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 
 use super::Store;
@@ -13,7 +14,7 @@ use crate::name;
 impl Store {
     /// Whether a folder has been made a store.
     pub fn is_in(folder: &std::path::Path) -> bool {
-        name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
+        name::FOLDERS.iter().any(|part| folder.join(part).is_folder())
     }
 
     /// Whether a folder is seen to lack any of those that a store is made with.
@@ -37,7 +38,7 @@ impl Store {
         for claim in entries_of(&claims)? {
             crate::unless_absent(fs::remove_file(claim.path()))?;
         }
-        crate::unless_absent(fs::File::open(claims))?.map_or(Ok(()), |claims| claims.sync_all())
+        crate::unless_absent(fs::open_dir(claims))?.map_or(Ok(()), |claims| claims.sync_all())
     }
 
     /// Whether a folder is seen to have the record of a commit.
@@ -75,7 +76,7 @@ impl Store {
                     moved => outcome = outcome.and(moved),
                 }
             }
-            fs::File::open(into.join(part))?.sync_all()?;
+            fs::open_dir(into.join(part))?.sync_all()?;
         }
         outcome
     }
@@ -97,9 +98,9 @@ impl Store {
                 let entry = entry?;
                 let link = into.join(part).join(entry.file_name());
                 fs::hard_link(entry.path(), &link)
-                    .or_else(|error| if link.exists() { Ok(()) } else { Err(error) })?;
+                    .or_else(|error| if link.is_present() { Ok(()) } else { Err(error) })?;
             }
-            fs::File::open(into.join(part))?.sync_all()?;
+            fs::open_dir(into.join(part))?.sync_all()?;
         }
         Ok(())
     }

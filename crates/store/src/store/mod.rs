@@ -8,11 +8,11 @@ mod objects;
 mod packs;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
-use std::{fs, io};
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -21,6 +21,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 pub use packs::{Merging, PIECES_IN_A_PACK};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId};
+use warpsim_files as fs;
 use warpsim_model::Time;
 
 use crate::error::explain;

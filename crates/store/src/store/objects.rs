@@ -1,13 +1,14 @@
 //! Reading, writing and listing objects, with retries, and errors that name the file.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
-use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
+use warpsim_files::{self as fs, Look};
 
 use super::{Store, lock};
 use crate::error::{explain, is_refusal};
@@ -112,7 +113,7 @@ impl Store {
             return listing.await.map_err(|error| self.failure(&part, error));
         }
         let may_be_file = |entry: &fs::DirEntry| {
-            entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file())
+            entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_plain_file())
         };
         Ok(self.names_in(part, may_be_file).await?.iter().map(|name| Path::from_iter([part, name])).collect())
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
@@ -48,15 +49,15 @@ impl RunName {
     /// Whether the study in this folder has the run's files.
     pub fn is_over_in(&self, out: &Path) -> bool {
         match self.0.strip_prefix(OF_AN_ESTIMATE) {
-            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).exists(),
+            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).is_present(),
             None => Publication::is_in(&self.inside(&out.join(RUNS))),
         }
     }
 
     /// Those that have a folder in this one.
     pub fn all_in(folder: &Path) -> Vec<Self> {
-        let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| path.is_dir()).filter_map(|path| Self::of(&path)).collect()
+        let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.is_folder()).filter_map(|path| Self::of(&path)).collect()
     }
 
     pub fn inside(&self, folder: &Path) -> PathBuf {

@@ -4,7 +4,7 @@
 //! uses a file checks it, and a copy that is lost costs only time.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_bytes::ByteBuf;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_store::own;
 use warpsim_transport::{Credentials, Line};

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use miette::miette;
 use warpsim_engine::{Diagnostic, Totals};
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_runtime::{Conclusion, Job};
 use warpsim_store::own;
@@ -66,7 +66,7 @@ pub(super) fn compare_tables(
     let (published, replayed) = (&out.join(TABLES), scratch.path());
     let names = list_tables(replayed);
     for name in &names {
-        let expected = File::open(replayed.join(name)).while_("reading the replay's tables")?;
+        let expected = fs::open(&replayed.join(name)).while_("reading the replay's tables")?;
         compare(&published.join(name), expected)?;
     }
     list_tables(published).difference(&names).try_for_each(|name| refuse_extra(&published.join(name)))?;
@@ -84,7 +84,7 @@ fn list_tables(folder: &Path) -> BTreeSet<OsString> {
 }
 
 fn refuse_extra(file: &Path) -> Result<(), Failure> {
-    match file.exists() {
+    match file.is_present() {
         true => Err(Failure::Other(miette!("{} {EXTRA}", file.display()))),
         false => Ok(()),
     }

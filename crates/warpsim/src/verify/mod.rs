@@ -9,6 +9,7 @@ mod windows;
 use std::thread;
 
 use miette::miette;
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_model::kernel::Rows;
 use warpsim_run_folder::Publication;
@@ -32,7 +33,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         let folder = out.display();
         Failure::Other(miette!(help = help, "nothing was verified: {folder} has no checkpoint and no result"))
     };
-    if out.is_dir() && directory::first_taken(out, &[JOB, SWEEP])?.is_none() {
+    if out.is_folder() && directory::first_taken(out, &[JOB, SWEEP])?.is_none() {
         return Err(nothing_to_verify());
     }
     let job = claim::require_job_of_packets(out)?;

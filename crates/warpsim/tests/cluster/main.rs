@@ -4,6 +4,8 @@
 //! published to the promises. No test measures time: they wait for what the run says. How soon commits must come is
 //! tested in the recovery protocol's simulation, where time is exact.
 
+#![allow(clippy::disallowed_methods)]
+
 #[path = "../another_build/mod.rs"]
 mod another_build;
 mod authority;

@@ -1,5 +1,7 @@
 //! What a newcomer reads is true: the guides, the examples, the schemas, the reference and the tutorials.
 
+#![allow(clippy::disallowed_methods)]
+
 mod commands;
 #[path = "../deadline/mod.rs"]
 mod deadline;

@@ -1,5 +1,7 @@
 //! `warpsim explain`, through the command line.
 
+#![allow(clippy::disallowed_methods)]
+
 #[path = "../deadline/mod.rs"]
 mod deadline;
 #[path = "../random/dice.rs"]

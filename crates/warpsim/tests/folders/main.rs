@@ -1,5 +1,7 @@
 //! Whose a folder is, and what may be read, kept and written in it.
 
+#![allow(clippy::disallowed_methods)]
+
 #[path = "../another_build/mod.rs"]
 mod another_build;
 mod bad_paths;

@@ -1,5 +1,7 @@
 //! The Time Warp kernel, through the command line and on real processes.
 
+#![allow(clippy::disallowed_methods)]
+
 mod bad_input;
 mod dead_holders;
 #[path = "../deadline/mod.rs"]

@@ -1,5 +1,7 @@
 //! Sweeps, signals and Slurm, through the command line and on real processes.
 
+#![allow(clippy::disallowed_methods)]
+
 mod choosing;
 #[path = "../deadline/mod.rs"]
 mod deadline;

@@ -11,6 +11,8 @@
 //! The folder of a seed that fails is kept, with the scenario and a `commands` file that repeats its runs.
 //! To add a kind of topology, traffic or the like, see [`generator`].
 
+#![allow(clippy::disallowed_methods)]
+
 mod bandwidth;
 mod conservation;
 mod cut_transfer;

@@ -4,6 +4,7 @@ use std::env;
 use std::ffi::OsString;
 
 use reqwest::ClientBuilder;
+use warpsim_files::outside as fs;
 
 use super::api::Authenticate;
 use super::grpc::Answer;
@@ -28,7 +29,7 @@ fn read<T>(variables: &[&str], parse: fn(&[u8]) -> Answer<T>) -> Result<Option<T
         return Ok(None);
     };
     let load = || -> Answer<T> {
-        let files = paths.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+        let files = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
         parse(&files.join(&b'\n'))
     };
     load()

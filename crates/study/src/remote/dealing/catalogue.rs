@@ -1,11 +1,11 @@
 //! The files that a study's scenarios name, as machines fetch them.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
 use std::io::{self, Cursor};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use warpsim_files::outside as fs;
 use warpsim_runtime::Job;
 
 use crate::remote::lock;
@@ -63,7 +63,7 @@ impl Catalogue {
         let input = lock(&self.inputs).get(&key).cloned();
         let part = match input {
             Some(Input::Held(bytes)) => part_of(Cursor::new(bytes), offset),
-            Some(Input::Large(file)) => File::open(file).and_then(|file| part_of(file, offset)),
+            Some(Input::Large(file)) => fs::open(file).and_then(|file| part_of(file, offset)),
             None => Err(io::ErrorKind::NotFound.into()),
         };
         part.unwrap_or_else(|error| Answer::Refused(error.to_string()))

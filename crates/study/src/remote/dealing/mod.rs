@@ -30,8 +30,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use board::Board;
 use catalogue::Catalogue;
@@ -43,6 +43,7 @@ use serde_json::json;
 pub(crate) use settings::Limits;
 use settings::{LONGEST_OUTAGE, Settings, WAIT_NOTICE};
 use task::Work;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_store::held;

@@ -1,15 +1,16 @@
 //! One run on a machine, seen through by a thread of its own: from fetching what it needs to sending its files.
 
 use std::collections::VecDeque;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{fs, io};
 
 use serde_bytes::ByteBuf;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_run_folder::{Publication, is_written};
 use warpsim_runtime::{Job, explain_refusal};

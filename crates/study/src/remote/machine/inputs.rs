@@ -1,11 +1,11 @@
 //! The files that a scenario names, each fetched once for all of a machine's runs.
 
 use std::collections::hash_map::Entry;
-use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
+use warpsim_files::{self as fs, Look};
 use warpsim_runtime::Job;
 use warpsim_store::{held, own, sync_and_close};
 
@@ -37,7 +37,7 @@ impl Work {
             job.files = sets[&key].clone();
         }
         for (name, place) in &mut job.large_files {
-            if !(shop.trusts_study && Path::new(place).is_file()) {
+            if !(shop.trusts_study && fs::outside::is_file(&place)) {
                 let key = assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
                 *place = held::name_of(&self.fetch(*key, false)?).to_string_lossy().into_owned();
             }
@@ -63,7 +63,7 @@ impl Work {
         let mut outcome = Ok(());
         if is_damaged {
             outcome = self.visit(&Keeper::Study, get);
-        } else if !file.exists() {
+        } else if !file.is_present() {
             outcome = self.await_source(key).and_then(|source| match self.visit(&source, get) {
                 Err(_) if source != Keeper::Study => self.visit(&Keeper::Study, get),
                 outcome => outcome,

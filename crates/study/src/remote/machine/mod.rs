@@ -18,7 +18,6 @@ mod uplink;
 mod workshop;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -31,6 +30,7 @@ use errand::{Errand, Message, Post};
 use miette::miette;
 use uplink::Event;
 use warpsim_cluster::Error;
+use warpsim_files as fs;
 use warpsim_model::Bytes;
 use warpsim_run_folder::{LOCK, Lock, Publication, write_atomically};
 use warpsim_store::held;
