@@ -1,9 +1,9 @@
 //! The launcher's copy of a checkpoint, from which the run can resume on any machines.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use warpsim_catalog::Commit;
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -49,7 +49,7 @@ impl Gathered {
     /// The latest checkpoint on this disk: one that has been gathered, or one in the hosts' folders, which
     /// their machines may no longer see.
     pub fn inherit(&mut self) -> Option<Holdings> {
-        let place = self.folder.exists().then(|| Stores::in_folder(&self.folder).ok()).flatten();
+        let place = self.folder.is_present().then(|| Stores::in_folder(&self.folder).ok()).flatten();
         let gathered = place.and_then(|place| Some((Holdings::latest_in(&place)?, place)));
         let local = self.in_hosts_folders();
         let (found, place) =
