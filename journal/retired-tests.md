@@ -67,3 +67,10 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## After 0.3.0
+
+| test | what changed |
+| --- | --- |
+| `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |
+| Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |

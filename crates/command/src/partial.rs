@@ -184,7 +184,11 @@ pub fn publish_checkpoint(
         pieces.into_iter().try_for_each(|id| rows.add_piece(&parts.pieces.read(id)?)).map(|()| rows)
     };
     let rows = parts.pieces(checkpoint).map(sort).transpose().while_(READING)?;
-    publish(out, job, until, parts.conclude(checkpoint, simulation).while_(READING)?, rows, display)
+    let conclusion = parts.conclude(checkpoint, simulation).while_(READING)?;
+    if rows.is_none() && !may_be_elsewhere && conclusion.as_ref().is_ok_and(|it| !it.table_sizes.is_empty()) {
+        return Err("not all of its rows have reached this machine").while_(READING);
+    }
+    publish(out, job, until, conclusion, rows, display)
 }
 
 /// What a run would publish if it ended at a checkpoint whose files and rows are all in these stores. The rows are

@@ -83,6 +83,10 @@ impl Collection {
         found.map_or(Time::ZERO, |found| found.commit.time())
     }
 
+    pub fn has_files_on(&self, counts: impl Fn(HostId) -> bool) -> bool {
+        self.offers.iter().any(|(&host, offer)| counts(host) && !offer.files.is_empty())
+    }
+
     /// The latest that any host has offered, with or without its files.
     pub fn last_commit(&self) -> Option<&Commit> {
         self.offers.values().flat_map(|offer| &offer.commits).max_by_key(|commit| commit.time())

@@ -217,7 +217,7 @@ impl MachineList {
         recalled
     }
 
-    /// Gathers their latest checkpoint, unless one as late is `here`, or on the machines that are still listed.
+    /// Gathers their latest checkpoint, unless one as late is `here`, or only the places that are still listed have any.
     fn ask(
         &self,
         start: &Start,
@@ -235,7 +235,10 @@ impl MachineList {
         let lacked = if here < floor && self.copies != IN_STORE { floor } else { Time::ZERO };
         let (collection, mut recalled) =
             self.await_offers((&mut logins, &routes), dropped, lacked, start.signals);
-        let at_hand = here.max(collection.latest_on(|route| routes[route.index()].to.is_among(start.listed)));
+        // Machines that stay may have a single copy, which nobody has read. So whatever is left behind is fetched first.
+        let stays = |route: HostId| routes[route.index()].to.is_among(start.listed);
+        let leaves_files = collection.has_files_on(|route| !stays(route));
+        let at_hand = if leaves_files { here } else { here.max(collection.latest_on(stays)) };
         // Its files may be lost, and the next start may not reach these machines.
         if let Some(last) = collection.last_commit().filter(|last| last.time() > floor)
             && let Err(why) = start.record(last)

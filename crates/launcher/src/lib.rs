@@ -427,12 +427,15 @@ impl<'a> Launcher<'a> {
                         self.display,
                     );
                     if let Err(Failure::Other(_)) = published {
-                        // The hosts that were to read a part from the store have died. They are started again.
-                        let may_come = !is_whole && !config.is_local && config.settings.store.is_some();
+                        // The hosts that were to send a part have died, or their logins have. All are started again.
+                        let may_come = !is_whole && !config.is_local;
                         if may_come
                             && self.preemption.signals.strongest().is_none()
                             && retries.next().is_some()
                         {
+                            self.shut_down();
+                            self.collection = Collection::default();
+                            self.supervisors.iter_mut().for_each(Supervisor::hurry);
                             continue;
                         }
                         // A signal cuts the wait for the parts short, but all the work has been committed.

@@ -207,3 +207,43 @@ fn a_launcher_whose_number_has_gone_back_still_replaces_its_former_hosts() {
     site.survive(3, |site| launch(site, "3", ""));
     site.finish();
 }
+
+#[test]
+fn a_move_fetches_the_checkpoint_though_a_machine_that_stays_lists_all_of_it() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(5));
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    cut_power_of_launch(&mut site);
+    let disk = site.path(&format!("disk-of-{}", site.wiring.address(2)));
+    shell(&format!("for file in {disk:?}/hosts/*/*/checkpoints/*; do printf damage 1<>$file; done"));
+    list(&site, 2..5);
+    site.survive(3, launch_on_own_disks);
+    assert!(!site.has_recomputed(), "it computes again");
+}
+
+/// Each machine's first login brings its host's end, and none of its rows.
+#[test]
+fn a_partial_result_has_its_tables_though_the_first_logins_lose_the_rows() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(3));
+    let (first, lost, disk) = (site.path("first-"), site.path("lost"), crate::launcher::own_disk(&site));
+    // A piece is the third kind of the fourth kind of message.
+    let script = format!(
+        "machine=$1; shift; mkdir {first:?}$machine 2>/dev/null && loses=1; {disk} sh -c \"$*\" | while read -r line; do
+            case $line in 'warpsim>Aw'[I-L]*) test $loses && touch {lost:?} && continue;; esac; printf '%s\\n' \"$line\"
+        done"
+    );
+    fs::write(site.path("ssh"), script).unwrap();
+    site.overrides.push(r#"output.records=["messages"]"#);
+    site.flags = "--until 100us".into();
+    launch(&mut site, "6", "");
+    assert_eq!(site.await_exit(0), Some(0));
+    assert!(lost.exists(), "no rows were lost");
+    assert!(site.disk(0).join("tables/messages.parquet").exists(), "{}", site.stderr());
+}

@@ -263,9 +263,8 @@ fn a_sequential_run_leaves_the_commit_of_its_signal_there() {
     assert!(status == Some(1) && committed > 0 && site.has_recomputed());
 }
 
-#[test]
-fn a_user_logs_in_by_certificate() {
-    let mut site = Site::new(Wiring::loopback(3));
+/// Makes new certificates, in place of any earlier ones, and starts an etcd that takes only those. Returns a user's variables too.
+fn start_with_new_certificates(site: &mut Site) -> (Etcd, [(&'static str, String); 3]) {
     let (folder, address) = (site.path(""), site.wiring.address(0));
     fs::write(
         site.path("uses"),
@@ -281,10 +280,29 @@ fn a_user_logs_in_by_certificate() {
          done"
     ));
     let flags = "--client-cert-auth --trusted-ca-file ca.pem --cert-file server.pem --key-file server.key";
-    let etcd = Etcd::start(&mut site, "https", flags);
+    let etcd = Etcd::start(site, "https", flags);
     let variables =
         [("ETCDCTL_CACERT", "ca.pem"), ("ETCDCTL_CERT", "alice.pem"), ("ETCDCTL_KEY", "alice.key")]
             .map(|(variable, file)| (variable, site.path(file).display().to_string()));
+    (etcd, variables)
+}
+
+#[test]
+fn commits_go_on_once_the_certificates_have_been_renewed_in_place() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (etcd, variables) = start_with_new_certificates(&mut site);
+    start_three_hosts(&mut site, &variables);
+    site.await_commit();
+    etcd.stop();
+    let (etcd, _) = start_with_new_certificates(&mut site);
+    (0..3).for_each(|_| site.await_commit());
+    etcd.stop();
+}
+
+#[test]
+fn a_user_logs_in_by_certificate() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (etcd, variables) = start_with_new_certificates(&mut site);
     etcd.enable_authentication(&mut site, &variables);
     start_three_hosts(&mut site, &variables);
     site.await_commit();
@@ -454,8 +472,8 @@ fn keeps_the_commits_of_its_other_name(has_store: bool) {
         shell(&format!("rm -r {out:?}; mv {old:?} {out:?}"));
         let statuses = [first, second, status_of(former, "--until 20us"), status_of(former, "--until 40us")];
         etcd.stop();
-        // Without a store it computes the last commit again, as under one name.
-        assert_eq!(statuses, [0, 0, if has_store { 2 } else { 0 }, 0].map(Some));
+        // The old folder is refused an `--until` that the run has passed, as under one name.
+        assert_eq!(statuses, [0, 0, 2, 0].map(Some));
         assert!(site.lines_by(0).iter().filter_map(|line| line["time_ps"].as_u64()).is_sorted());
     }
 }

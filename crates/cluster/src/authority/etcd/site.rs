@@ -4,6 +4,7 @@ use std::env;
 use std::ffi::OsString;
 
 use reqwest::ClientBuilder;
+use rustls::sign::CertifiedKey;
 use warpsim_files::outside as fs;
 
 use super::api::Authenticate;
@@ -52,11 +53,17 @@ fn login() -> Result<Option<Authenticate>, Error> {
     }
 }
 
+fn certificates() -> Result<(Option<Authorities>, Option<CertifiedKey>), Error> {
+    Ok((
+        read(&["ETCDCTL_CACERT"], Authorities::from_pem)?,
+        read(&["ETCDCTL_CERT", "ETCDCTL_KEY"], tls::identity)?,
+    ))
+}
+
 impl Site {
     /// An endpoint with no scheme gets TLS if any certificate is given.
     pub fn new(endpoints: &[String]) -> Result<Self, Error> {
-        let authorities = read(&["ETCDCTL_CACERT"], Authorities::from_pem)?;
-        let identity = read(&["ETCDCTL_CERT", "ETCDCTL_KEY"], tls::identity)?;
+        let (authorities, identity) = certificates()?;
         let scheme = if authorities.is_some() || identity.is_some() { "https://" } else { "http://" };
         let url = |endpoint: &String| {
             format!(
@@ -72,8 +79,12 @@ impl Site {
         Ok(Self { urls, login: login()?, tls })
     }
 
+    /// Sites renew certificates in place, so each connection reads them again. While they can't be used, it has the first ones.
     pub fn http(&self) -> ClientBuilder {
-        match self.tls.clone() {
+        let renewed = || {
+            certificates().ok().and_then(|(authorities, identity)| tls::config(authorities, identity).ok())
+        };
+        match self.tls.as_ref().map(|first| renewed().unwrap_or_else(|| first.clone())) {
             Some(tls) => reqwest::Client::builder().tls_backend_preconfigured(tls),
             // The machine may have no certificates of its own.
             None => reqwest::Client::builder().tls_certs_only([]),
