@@ -9,7 +9,7 @@
 **Fix.** A unit in the line above a distribution is read, or the file is refused. A point is doubted wherever a column that is read has a decimal comma, and in whole numbers between tabs.
 A list of flows is refused if a port is none, or if every size is below its start. One such flow is not enough, since a list drawn from a distribution may have a flow of one byte at 2 s.
 
-**Limit.** Of a list of messages that is read in several pieces, only the first is searched for decimal commas.
+**Limit.** Of a list of messages that is read in several pieces, only the first was searched for decimal commas: [that is mended](files-misread-in-silence.md).
 
 **Tests.** In `table_files.rs`, those of points, of units above a distribution and of flows with stops, which failed before the fix.
 

@@ -202,13 +202,25 @@ impl std::ops::Index<HostId> for Hosts {
 impl FromStr for Hosts {
     type Err = String;
 
-    /// Blank lines and comments are ignored, and so are other programs' words, such as MPI's `slots=8`.
+    /// Blank lines and comments are ignored.
     fn from_str(text: &str) -> Result<Self, String> {
-        let (mut hosts, mut racks) = (Vec::new(), HashMap::new());
+        let (mut hosts, mut racks, mut spellings) = (Vec::new(), HashMap::new(), HashMap::new());
         for (number, line) in (1..).zip(text.lines()) {
-            let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
-            let Some(address) = words.next() else { continue };
-            let found = parse_line(address, &Vec::from_iter(words), MOST_HOSTS - hosts.len());
+            let line = line.split('#').next().unwrap_or_default().trim();
+            let (address, rest) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
+            if address.is_empty() {
+                continue;
+            }
+            let found = parse_rack(rest).and_then(|rack| {
+                if let Some(rack) = rack {
+                    let plain = rack.trim_matches(|c: char| !c.is_alphanumeric()).to_lowercase();
+                    if let Some(other) = spellings.insert(plain, rack).filter(|&other| other != rack) {
+                        return Err(format!("the rack {rack:?} may be another spelling of {other:?}"));
+                    }
+                }
+                let addresses = host_ranges::expand(address, MOST_HOSTS - hosts.len())?;
+                addresses.iter().map(|address| parse_host(address, rack)).collect::<Result<Vec<_>, _>>()
+            });
             for host in found.map_err(|why| format!("line {number}: {why}"))? {
                 if let Some(rack) = &host.rack
                     && let Some(other) =
@@ -251,19 +263,29 @@ fn resolve_all<'n>(
     found
 }
 
-/// The hosts of a line, of which there may be `most`.
-fn parse_line(address: &str, words: &[&str], most: usize) -> Result<Vec<Host>, String> {
-    let stem =
-        |name: &str| name.trim_end_matches(|c: char| c.is_ascii_digit() || ",-[]".contains(c)).to_owned();
-    if let Some(word) =
-        words.iter().find(|word| !stem(word).is_empty() && stem(word) == stem(address) && **word != address)
-    {
-        return Err(format!("{word:?} looks like a second host: give each a line of its own"));
+/// The rack among the settings that follow a host's name. MPI's `slots=8` says nothing to warpsim, but any other word may
+/// be meant as a host or a rack.
+fn parse_rack(mut settings: &str) -> Result<Option<&str>, String> {
+    let mut rack = None;
+    while let Some(word) = settings.split_whitespace().next() {
+        let (key, rest) = settings.split_once(['=', ':']).unwrap_or_default();
+        let (value, rest) = rest.trim().split_once(char::is_whitespace).unwrap_or((rest.trim(), ""));
+        match &*key.trim().to_lowercase() {
+            "rack" if rack.is_none() && !value.is_empty() && !value.contains('=') => rack = Some(value),
+            "rack" => return Err("a host is in one rack, which is written rack=NAME".into()),
+            "slots" | "max_slots" | "max-slots" if value.parse::<u32>().is_ok() => {}
+            _ => {
+                return Err(format!(
+                    "{word:?} is not understood: give each host a line of its own, which may end in rack=NAME"
+                ));
+            }
+        }
+        settings = rest;
     }
-    host_ranges::expand(address, most)?.iter().map(|address| parse_host(address, words)).collect()
+    Ok(rack)
 }
 
-fn parse_host(address: &str, words: &[&str]) -> Result<Host, String> {
+fn parse_host(address: &str, rack: Option<&str>) -> Result<Host, String> {
     let is_bare_ipv6 = address.trim_matches(['[', ']']).parse::<Ipv6Addr>().is_ok();
     let (name, ports) = match address.rsplit_once(':').filter(|_| !is_bare_ipv6) {
         None => (address, Vec::new()),
@@ -272,11 +294,7 @@ fn parse_host(address: &str, words: &[&str]) -> Result<Host, String> {
             _ => return Err(format!("{address:?} is neither a name nor name:port")),
         },
     };
-    let rack = match Vec::from_iter(words.iter().filter_map(|word| word.strip_prefix("rack=")))[..] {
-        [] => None,
-        [rack] if !rack.is_empty() => Some(rack.to_owned()),
-        _ => return Err("a host is in one rack, which is written rack=NAME".into()),
-    };
+    let rack = rack.map(str::to_owned);
     Ok(Host { name: name.trim_matches(['[', ']']).to_owned().try_into()?, ports, rack })
 }
 
@@ -312,6 +330,21 @@ mod tests {
         let hosts: Hosts = "a rack=r1\nb:9000 slots=8 rack=r2 # new\nc # rack=r3\na".parse().unwrap();
         let racks = Vec::from_iter(hosts.0.iter().map(|host| host.rack.as_deref()));
         assert_eq!(racks, [Some("r1"), Some("r2"), None, Some("r1")]);
+    }
+
+    #[test]
+    fn no_word_of_a_line_is_passed_over() {
+        for rest in
+            ["rack = east", "Rack=east", "rack: east", "RACK:east slots = 8", "max-slots=4\track= east"]
+        {
+            let hosts: Hosts = format!("a {rest}").parse().unwrap();
+            assert_eq!(hosts.0[0].rack.as_deref(), Some("east"), "{rest}");
+        }
+        for rest in
+            ["east", "rack east", "zone=east", "rack=far east", "rack= slots=8", "slots=8 b", "\nb rack=East"]
+        {
+            assert!(format!("c rack=east\na {rest}").parse::<Hosts>().is_err(), "{rest}");
+        }
     }
 
     #[test]

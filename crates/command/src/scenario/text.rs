@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use encoding_rs::{Decoder, DecoderResult};
 
 const BYTES_AT_ONCE: u64 = 1 << 20;
+const MARK: char = '\u{feff}';
 
 /// The text, in pieces of whole lines.
 pub(super) struct Decoded<R> {
@@ -42,6 +43,11 @@ impl<R: Read> Decoded<R> {
             true => whole.to_owned(),
             false => whole.replace("\r\n", "\n").replace('\r', "\n"),
         };
+        // Files that were joined have a byte order mark each.
+        let piece = match piece.contains(MARK) {
+            true => piece.split_inclusive('\n').map(|line| line.trim_start_matches(MARK)).collect(),
+            false => piece,
+        };
         self.rest.drain(..end);
         self.lines += memchr::memchr_iter(b'\n', piece.as_bytes()).count();
         self.decoder = (!is_last).then_some(decoder);
@@ -60,6 +66,15 @@ impl<R: Read> Iterator for Decoded<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn files_that_were_joined_lose_all_their_byte_order_marks() {
+        let text = "\u{feff}a\r\n\u{feff}b\r\u{feff}7\u{feff}8";
+        let wide = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for bytes in [text.as_bytes(), &wide] {
+            assert_eq!(String::from_iter(Decoded::new(bytes).map(Result::unwrap)), "a\nb\n7\u{feff}8");
+        }
+    }
 
     #[test]
     fn no_character_or_line_end_is_cut_in_two() {

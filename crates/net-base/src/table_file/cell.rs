@@ -42,19 +42,24 @@ pub fn scaled(word: &str, unit: u64) -> Option<u64> {
 
 /// The picoseconds in a unit of time, whatever its case.
 pub fn time_unit(word: &str) -> Option<u64> {
-    format!("1{}", word.to_lowercase()).parse().ok().map(|Time(picoseconds)| picoseconds)
+    one(&word.to_lowercase(), &[], |Time(picoseconds)| picoseconds)
 }
 
 /// The bytes in a unit of size.
 pub fn size_unit(word: &str) -> Option<u64> {
-    let word = respelt(word, &["B", "kB", "KiB", "MB", "MiB", "GB", "GiB"]);
-    format!("1{word}").parse().ok().map(|Bytes(bytes)| bytes)
+    one(word, &["B", "kB", "KiB", "MB", "MiB", "GB", "GiB"], |Bytes(bytes)| bytes)
 }
 
 /// The bits a second in a unit of bandwidth.
 pub fn bandwidth_unit(word: &str) -> Option<u64> {
-    let word = respelt(word, &["bps", "kbps", "Mbps", "Gbps", "Tbps"]);
-    format!("1{word}").parse().ok().map(|Bandwidth(rate)| rate)
+    one(word, &["bps", "kbps", "Mbps", "Gbps", "Tbps"], |Bandwidth(rate)| rate)
+}
+
+/// The amount of a unit, which may be a quantity such as `100ns`.
+fn one<T: FromStr>(word: &str, units: &[&str], amount: fn(T) -> u64) -> Option<u64> {
+    let (count, unit) = word.split_at(word.find(char::is_alphabetic)?);
+    let count = if count.is_empty() { "1" } else { count };
+    format!("{count}{}", respelt(unit, units)).parse().ok().map(amount).filter(|&amount| amount > 0)
 }
 
 /// A heading that is all in one case tells nothing by it. Otherwise the case tells bits from bytes.

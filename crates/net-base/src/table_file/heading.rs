@@ -28,6 +28,8 @@ impl Naming {
 
 impl Column {
     pub fn naming(&self, cell: &str) -> Option<Naming> {
+        // As in `# of cables`.
+        let cell = cell.trim_start_matches(['#', ' ']);
         let words = words(cell);
         let is_in = |list: &[&str], word: &str| list.iter().any(|known| known.eq_ignore_ascii_case(word));
         let known = words.iter().take_while(|word| is_in(self.names, word) || is_in(self.fillers, word));

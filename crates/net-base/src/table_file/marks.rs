@@ -18,7 +18,7 @@ pub enum Marks {
 }
 
 /// The marks that a table's numbers have shown.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Evidence {
     /// For the comma and the point: whether it is known to part thousands.
     thousands: [bool; 2],
@@ -29,6 +29,11 @@ pub struct Evidence {
 impl Evidence {
     pub fn note(&mut self, cell: &str) {
         let number = split(cell).0;
+        let mut marks = number.bytes().filter(|byte| !byte.is_ascii_digit());
+        // Most numbers show nothing new.
+        if let (None, _, _) | (Some(b'.'), None, true) = (marks.next(), marks.next(), self.decimal[1]) {
+            return;
+        }
         self.has_a_comma |= number.contains(',');
         for (nth, (mark, other)) in [(',', '.'), ('.', ',')].into_iter().enumerate() {
             if number.contains(mark) {
@@ -37,6 +42,15 @@ impl Evidence {
                 self.decimal[nth] |= is_decimal && !parts;
             }
         }
+    }
+
+    /// Adds what other rows of the table have shown.
+    pub fn add(&mut self, other: Self) {
+        for nth in 0..2 {
+            self.thousands[nth] |= other.thousands[nth];
+            self.decimal[nth] |= other.decimal[nth];
+        }
+        self.has_a_comma |= other.has_a_comma;
     }
 
     /// Where `has_semicolons`, the table comes from a language whose points part thousands.
@@ -51,6 +65,14 @@ impl Evidence {
 }
 
 impl Marks {
+    /// The mark of a number whose meaning depends on the table's others.
+    pub fn in_doubt(cell: &str) -> Option<char> {
+        let number = split(cell).0;
+        let mark =
+            *number.as_bytes().iter().nth_back(3).filter(|_| number.len() < 8 && !cell.starts_with('0'))?;
+        (b",.".contains(&mark) && Self::Doubtful.read(cell).is_err()).then_some(mark.into())
+    }
+
     /// The cell with a point for any decimal mark, and nothing between thousands.
     pub fn read(self, cell: &str) -> Result<Cow<'_, str>, String> {
         let (number, rest) = split(cell);

@@ -16,7 +16,7 @@ mod marks;
 mod rows;
 
 pub use self::heading::{Column, Heading, Naming};
-pub use self::marks::Marks;
+pub use self::marks::{Evidence, Marks};
 use self::rows::{BLANK, LOOK_AHEAD, Title, has_words, heading_cells};
 pub use self::rows::{Row, Rows, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
@@ -38,13 +38,22 @@ impl<'t, const N: usize> Table<'t, N> {
         let mut rows = Rows::new(text);
         let (mut scout, has_blanks) = (Rows::new(text), rows.separator == BLANK);
         let required = columns.iter().filter(|column| column.is_required).count();
-        let (mut above, mut heading) = (Vec::new(), None);
+        let (mut above, mut heading, mut below_a_hash) = (Vec::new(), None, None);
         while above.len() < LOOK_AHEAD
             && let Some(row) = scout.next()?
         {
+            let parse = |cells: &[String]| {
+                let cells = Vec::from_iter(cells.iter().map(String::as_str));
+                Heading::parse(row.line, &cells, columns).map_err(at(row.line, RENAME))
+            };
             let cells = heading_cells(&row, has_blanks);
-            let cells = Vec::from_iter(cells.iter().map(String::as_str));
-            heading = Heading::parse(row.line, &cells, columns).map_err(at(row.line, RENAME))?;
+            if let Some((cells, below)) = rows.heading_with_a_hash(row.line, cells.len())
+                && let Some(whole) = parse(&cells)?
+            {
+                (heading, below_a_hash) = (Some(whole), Some(below));
+                break;
+            }
+            heading = parse(&cells)?;
             if heading.is_some() {
                 break;
             }
@@ -55,8 +64,10 @@ impl<'t, const N: usize> Table<'t, N> {
                 break;
             }
         }
-        if heading.is_some() {
-            rows = scout;
+        if let Some(heading) = &heading {
+            let remark = scout.remark.filter(|&remark| remark < heading.line || below_a_hash.is_none());
+            rows = below_a_hash.unwrap_or(scout);
+            rows.remark = remark;
         } else {
             let titles = above.iter().take_while(|row| !row.row().filled().any(cell::is_numeric)).count();
             // Where rows have only names, they can't be told from titles.
@@ -155,7 +166,12 @@ impl<'t, const N: usize> Table<'t, N> {
 
     /// As the numbers of these columns show them.
     pub fn marks(&self, columns: [usize; 2]) -> Marks {
-        self.rows.marks(&columns.map(|column| self.places()[column]))
+        self.marks_by(self.rows.evidence(&columns.map(|column| self.places()[column])))
+    }
+
+    /// As these of its numbers show them.
+    pub fn marks_by(&self, evidence: Evidence) -> Marks {
+        evidence.marks(self.rows.separator == b';')
     }
 
     /// Those of a whole number, which has no use for decimals. Spreadsheets of any language part cells by tabs.

@@ -4,7 +4,7 @@ use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 use smallvec::SmallVec;
 
 use super::cell;
-use super::marks::{Evidence, Marks};
+use super::marks::Evidence;
 use crate::text_file::{Flaw, at};
 
 /// A table's separator and its heading are looked for in so many rows.
@@ -104,14 +104,27 @@ impl<'t> Rows<'t> {
         }
     }
 
-    /// Those that the rows which are left have at these places.
-    pub fn marks(&self, places: &[Option<usize>]) -> Marks {
+    /// What the numbers at these places show, in the rows that are left.
+    pub fn evidence(&self, places: &[Option<usize>]) -> Evidence {
         let mut evidence = Evidence::default();
         let mut rows = Rows { lines: self.lines.clone(), ..self.continued(self.text, self.line) };
         while let Ok(Some(row)) = rows.next() {
             places.iter().for_each(|&place| evidence.note(row.cell(place)));
         }
-        evidence.marks(self.separator == b';')
+        evidence
+    }
+
+    /// The cells of a `line` whose `#` is part of a name, as in `# of cables`, and the rows below it. That is so if the
+    /// next row has cells for the names that a comment would cut off, beyond the `width` that it leaves.
+    pub fn heading_with_a_hash(&self, line: u32, width: usize) -> Option<(Vec<String>, Self)> {
+        let (mut rows, has_blanks) = (self.continued(self.text, 0), self.separator == BLANK);
+        rows.skip_to(line);
+        rows.free_text = (0..width + LOOK_AHEAD).collect();
+        let cells = heading_cells(&rows.next().ok()??, has_blanks);
+        (rows.free_text, rows.remark) = (Vec::new(), None);
+        let mut below = Rows { lines: rows.lines.clone(), ..rows.continued(self.text, rows.line) };
+        let is_a_name = cells.len() > width && !(has_blanks && cells.iter().any(|cell| cell == "#"));
+        (is_a_name && below.next().ok()??.cells.len() >= cells.len()).then_some((cells, rows))
     }
 
     /// Passes over all lines before this one.

@@ -13,30 +13,41 @@ const HEADING: &str = "begin with a heading that calls one column `size` and one
 
 const SIZE: usize = 0;
 const SHARE: usize = 1;
-const COLUMNS: [Column; 2] = [
-    Column {
-        names: &["size", "bytes"],
-        fillers: &["message", "msg", "flow", "in"],
-        unit: Some(cell::size_unit),
-        is_required: true,
-    },
-    Column {
-        names: &[
-            "cdf",
-            "cumulative",
-            "cum",
-            "share",
-            "probability",
-            "prob",
-            "fraction",
-            "percent",
-            "percentile",
-        ],
-        fillers: &["in", "and", "the", "of", "messages", "flows", "that", "are", "no", "larger"],
-        unit: None,
-        is_required: true,
-    },
-];
+const SIZES: Column = Column {
+    names: &["size", "bytes"],
+    fillers: &["message", "msg", "flow", "in"],
+    unit: Some(cell::size_unit),
+    is_required: true,
+};
+const SHARES: Column = Column {
+    names: &["cdf", "cumulative", "cum", "share", "probability", "prob", "fraction", "percent", "percentile"],
+    fillers: &["in", "and", "the", "of", "messages", "flows", "requests", "that", "are", "no", "larger"],
+    unit: None,
+    is_required: true,
+};
+
+/// What the scenario says of the sizes.
+#[derive(Clone, Copy, Debug)]
+pub enum Counted {
+    Unsaid,
+    In(Bytes),
+    /// Each stands for one byte.
+    Tokens,
+}
+
+impl Counted {
+    fn column(self) -> Column {
+        match self {
+            Self::Unsaid => SIZES,
+            Self::In(_) => Column { names: &["size", "bytes", "packets", "pkts"], ..SIZES },
+            Self::Tokens => Column {
+                names: &["size", "bytes", "tokens", "token", "length", "len", "prompt", "input", "output"],
+                fillers: &["message", "msg", "flow", "in", "of", "num", "number", "n", "count", "request"],
+                ..SIZES
+            },
+        }
+    }
+}
 
 pub struct Points {
     pub points: Vec<Point>,
@@ -54,15 +65,29 @@ pub struct Point {
     pub cumulative: f64,
 }
 
-/// The scenario's `unit` holds over the heading's.
-pub fn parse(text: &str, unit: Option<Bytes>) -> Result<Points, Flaw> {
-    let mut table = Table::open(text, &COLUMNS)?;
-    if unit.is_none() {
-        table.check_units(&[SIZE], UNIT)?;
+pub fn parse(text: &str, counted: Counted) -> Result<Points, Flaw> {
+    let columns = [counted.column(), SHARES];
+    let mut table = Table::open(text, &columns)?;
+    let (given, fix) = match counted {
+        Counted::Unsaid => (None, UNIT),
+        Counted::In(Bytes(unit)) => {
+            (Some(unit), "take out the distribution's `unit`, or call the column `size`")
+        }
+        Counted::Tokens => (Some(1), "count whole tokens, under the heading `tokens,cdf`"),
+    };
+    // The key says what a unit such as `size_flits` is.
+    if !matches!(counted, Counted::In(_)) {
+        table.check_units(&[SIZE], fix)?;
     }
-    let unit = unit.map(|unit| unit.0).or_else(|| table.heading.as_ref()?.unit_of_sizes(SIZE));
+    let own = table.heading.as_ref().and_then(|heading| Some((heading.line, heading.unit_of_sizes(SIZE)?)));
+    if let Some((line, own)) = own.filter(|&(_, own)| given.is_some_and(|given| given != own)) {
+        let problem =
+            format!("the heading counts in {}, which is another unit than the scenario's", Bytes(own));
+        return Err(at(line, fix)(problem));
+    }
+    let unit = given.or(own.map(|(_, own)| own));
     if unit.is_none() {
-        table.check_columns_of_units(&COLUMNS[SIZE], UNIT)?;
+        table.check_columns_of_units(&SIZES, UNIT)?;
     }
     let (places, marks) = (table.places(), table.marks([SIZE, SHARE]));
     let of_sizes = if unit.is_none_or(|unit| unit == 1) { table.marks_of_counts(marks) } else { marks };

@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bytes, Invalid, Random, Warning};
 
 use super::blueprint::Blueprint;
-use super::size_file::{self, FORM, Point, Points};
+use super::size_file::{self, Counted, FORM, Point, Points};
 use super::volume::Cost;
 use crate::scenario::text_or_table::text_or_table;
 use crate::text_file::{self, Flaw, at};
@@ -35,12 +35,14 @@ pub struct SizeFile {
     /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: the unit in its heading, or
     /// `"1B"` if it has no title or comment.
     unit: Option<Bytes>,
+    #[serde(skip)]
+    counts_tokens: bool,
 }
 
 impl Size {
-    /// For a file of plain counts, each of which then stands for as many bytes.
+    /// For a file of counts of tokens, each of which then stands for as many bytes.
     pub(super) fn counts_in(path: &str) -> Self {
-        Self::Measured(SizeFile { cdf: path.into(), unit: Some(Bytes(1)) })
+        Self::Measured(SizeFile { cdf: path.into(), unit: None, counts_tokens: true })
     }
 }
 
@@ -163,7 +165,10 @@ impl Distribution {
             .transpose()?;
         let file_key = format!("{key}.cdf");
         let text = text_file::read(keys, &file_key, path, entry.inputs)?;
-        let points = size_file::parse(&text, unit).and_then(|points| Ok((bands(&points, largest)?, points)));
+        let counted =
+            unit.map_or(if given.counts_tokens { Counted::Tokens } else { Counted::Unsaid }, Counted::In);
+        let points =
+            size_file::parse(&text, counted).and_then(|points| Ok((bands(&points, largest)?, points)));
         let (bands, points) = points.map_err(|flaw| flaw.blame(keys, &file_key, path))?;
         if let Some(unused) = points.unused {
             entry.inputs.warn(unused.blame(keys, &file_key, path));

@@ -71,6 +71,7 @@ mod stalls;
 mod study;
 mod table_doubts;
 mod table_files;
+mod table_spellings;
 mod topology_files;
 mod topology_nodes;
 mod topology_ratings;

@@ -5,6 +5,7 @@ use foldhash::HashMap;
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::Fields;
 use super::options::Options;
+use super::spellings::Spellings;
 
 /// A name and a value. One whose value is empty is as good as absent.
 pub type Attribute<'a> = (&'a str, &'a str);
@@ -21,6 +22,7 @@ pub struct Graph<'a> {
     nodes: Vec<Node<'a>>,
     /// What the file calls each node, by its kind and its key.
     names: HashMap<(Kind, u32), &'a str>,
+    spellings: Spellings,
 }
 
 impl<'a> Graph<'a> {
@@ -36,6 +38,7 @@ impl<'a> Graph<'a> {
             ));
         }
         let node = Node::parse(name, self.endpoint_prefix)?;
+        self.spellings.add(node, self.endpoint_prefix)?;
         let node = match if self.endpoint_prefix.is_some() { None } else { kind(name, attributes)? } {
             None => node,
             // An edge switch may be called `e0`.

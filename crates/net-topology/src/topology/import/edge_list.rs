@@ -1,12 +1,12 @@
 //! Reads an edge list: a table with a link in each row.
 
-use foldhash::{HashMap, HashSet};
-use unicode_normalization::UnicodeNormalization;
+use foldhash::HashSet;
 
 use super::builder::{Builder, Id, Kind, Node};
 use super::fields::{BANDWIDTH, Fields, LATENCY};
 use super::options::Options;
 use super::rating::Rating;
+use super::spellings::Spellings;
 use crate::table_file::{Column, Marks, Row, Table, cell, is_spreadsheet_error};
 use crate::text_file::{Flaw, at};
 
@@ -80,8 +80,7 @@ struct Reader<'a> {
     is_first_like_others: bool,
     /// The first router that has a bare number, and the first that has a name.
     examples: [Option<String>; 2],
-    /// By each name in one form: in lower case, with single spaces, and so on.
-    spellings: HashMap<String, String>,
+    spellings: Spellings,
 }
 
 impl<'a> Reader<'a> {
@@ -192,11 +191,7 @@ impl<'a> Reader<'a> {
         let is_named = matches!(node.id, Id::Name(_));
         if is_named && !self.builder.has_name(word) {
             check_name(word)?;
-            let plain = String::from_iter(word.nfkc()).to_lowercase();
-            let plain = Vec::from_iter(plain.trim_end_matches(['.', ',', ';']).split_whitespace()).join(" ");
-            if let Some(other) = self.spellings.insert(plain, word.into()).filter(|other| other != word) {
-                return Err(format!("`{word:.40}` may be another spelling of `{other:.40}`"));
-            }
+            self.spellings.add(node, self.endpoint_prefix)?;
         }
         if node.kind == Kind::Router && (is_named || cell::is_numeric(word)) {
             self.examples[usize::from(is_named)].get_or_insert_with(|| word.into());

@@ -14,6 +14,7 @@ mod ibnetdiscover;
 mod ns3;
 mod options;
 mod rating;
+mod spellings;
 mod wiring;
 
 use schemars::JsonSchema;

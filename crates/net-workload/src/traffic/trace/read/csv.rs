@@ -1,12 +1,14 @@
 //! Reads a list of messages and their times.
 
+use std::collections::BTreeMap;
+
 use warpsim_model::{Bytes, Time};
 
 use super::draft::Draft;
 use super::fields::{Terms, whole};
 use super::pieces::{Piece, Text};
 use super::spool::{Flow, Flows};
-use crate::table_file::{Column, Marks, Row, Rows, Table, cell, undeclared};
+use crate::table_file::{Column, Evidence, Marks, Row, Rows, Table, cell, undeclared};
 use crate::text_file::{Flaw, at};
 use crate::traffic::batches;
 
@@ -64,12 +66,16 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
         table.titles.iter().rev().try_for_each(|title| check_title(&title.row()))?;
     }
     let own_units = [time_unit.is_some(), size_unit.is_some()];
-    let (size_unit, of_quantities) = (size_unit.or(terms.size_unit), table.marks([TIME, SIZE]));
-    let mut marks = [table.marks_of_counts(of_quantities); 4];
-    marks[TIME] = of_quantities;
-    if size_unit.is_some_and(|unit| unit > 1) {
-        marks[SIZE] = of_quantities;
-    }
+    let size_unit = size_unit.or(terms.size_unit);
+    let of_columns = |table: &Table<4>, of_quantities| {
+        let mut marks = [table.marks_of_counts(of_quantities); 4];
+        marks[TIME] = of_quantities;
+        if size_unit.is_some_and(|unit| unit > 1) {
+            marks[SIZE] = of_quantities;
+        }
+        marks
+    };
+    let marks = of_columns(&table, table.marks([TIME, SIZE]));
     let has_units = [(TIME, time_unit.is_some() || terms.is_time_unit_given), (SIZE, size_unit.is_some())];
     let reader = Reader {
         terms: Terms { time_unit: time_unit.map_or(terms.time_unit, Time), ..*terms },
@@ -91,7 +97,10 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
         return Err(at(title.line, FORM)("neither this nor any later line is a heading or a message".into()));
     }
     let (mut bare, mut remark) = (None, None);
+    let (mut evidence, mut doubts) = (Evidence::default(), Doubts::new());
     let mut add = |batch: Batch| {
+        evidence.add(batch.evidence);
+        batch.doubts.into_iter().for_each(|(kind, number)| _ = doubts.entry(kind).or_insert(number));
         (bare, remark) = (bare.or(batch.bare), remark.or(batch.remark));
         flows.extend(batch.flows);
         bare.zip(remark).map_or(Ok(()), |((line, column), remark)| {
@@ -101,6 +110,13 @@ pub fn parse(text: &mut Text, terms: &Terms) -> Result<Draft, Flaw> {
     add(earliest)?;
     let read = |piece: Piece| reader.read(&mut table.continued(&piece.text, piece.lines_before, &COLUMNS)?);
     batches::map(others, Piece::bytes, read, add)?;
+    // The first piece has decided what the marks mean, and the whole file must bear that out.
+    let of_all = of_columns(&table, table.marks_by(evidence));
+    for ((column, _), (line, cell)) in doubts {
+        if of_all[column].read(&cell) != marks[column].read(&cell) {
+            Marks::Doubtful.read(&cell).map_err(at(line, FORM))?;
+        }
+    }
     let mut draft = flows.compile(terms.mtu)?;
     draft.own_units = own_units;
     draft.warnings.extend(table.unused(|_| false));
@@ -150,23 +166,44 @@ struct Batch {
     /// The line and the column of the first number that has no unit.
     bare: Option<(u32, usize)>,
     remark: Option<u32>,
+    evidence: Evidence,
+    doubts: Doubts,
 }
+
+/// For a column and a mark: the line and the text of the first number in which that mark may mean two things.
+type Doubts = BTreeMap<(usize, char), (u32, String)>;
 
 impl Reader {
     /// All the rows that are left.
     fn read(&self, rows: &mut Rows) -> Result<Batch, Flaw> {
         let (mut flows, mut bare) = (Vec::new(), None);
+        let (mut evidence, mut doubts) = (Evidence::default(), Doubts::new());
         while let Some(row) = rows.next()? {
             // Files that were joined have a heading each.
             if self.heading.as_ref().is_none_or(|heading| heading[..] != row.cells[..row.width()]) {
                 let (from, flow) = self.flow(&row).map_err(at(row.line, FORM))?;
                 self.terms.seat(from.max(flow.to) + 1, row.line)?;
                 flows.push((from, flow));
+                for (column, cell) in self.places.map(|place| row.cells[place]).into_iter().enumerate() {
+                    if cell.bytes().all(|byte| byte.is_ascii_digit()) {
+                        continue;
+                    }
+                    if [TIME, SIZE].contains(&column) {
+                        evidence.note(cell);
+                    }
+                    if [',', '.']
+                        .iter()
+                        .any(|&mark| cell.contains(mark) && !doubts.contains_key(&(column, mark)))
+                        && let Some(mark) = Marks::in_doubt(cell)
+                    {
+                        doubts.entry((column, mark)).or_insert_with(|| (row.line, cell.to_owned()));
+                    }
+                }
                 let is_bare = |&&column: &&usize| cell::lacks_a_unit(row.cells[self.places[column]]);
                 bare = bare.or_else(|| Some((row.line, *self.undeclared.iter().find(is_bare)?)));
             }
         }
-        Ok(Batch { flows, bare, remark: rows.remark })
+        Ok(Batch { flows, bare, remark: rows.remark, evidence, doubts })
     }
 
     fn flow(&self, row: &Row) -> Result<(u32, Flow), String> {

@@ -29,9 +29,7 @@ pub struct Terms {
 impl Terms {
     pub fn new(given: &TraceKeys, usual_unit: Time, entry: &Blueprint) -> Result<Self, Invalid> {
         let time_unit = given.time_unit.as_ref().map_or(Ok(usual_unit), |unit| {
-            // A bare unit is one of it.
-            let one = if unit.starts_with(char::is_alphabetic) { "1" } else { "" };
-            let time = format!("{one}{unit}").parse().ok().filter(|&time| time > Time::ZERO);
+            let time = cell::time_unit(unit).map(Time);
             let fix = "write \"ps\", \"ns\", \"us\", \"ms\", \"s\", or a time such as \"2.5ns\"";
             time.ok_or_else(|| {
                 entry.keys.invalid("time_unit", format!("\"{unit}\" is not a unit of time"), fix)
