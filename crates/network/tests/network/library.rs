@@ -12,17 +12,17 @@ fn tree(spines: u32) -> Study {
         .with(&format!("topology = {{ kind = 'clos', children = [4, 8], parents = [1, {spines}] }}"))
 }
 
-fn one_switch(endpoints: u32) -> Study {
+pub fn one_switch(endpoints: u32) -> Study {
     let topology =
         format!("topology = {{ kind = 'mesh', dimensions = [1], endpoints_per_router = {endpoints} }}");
     Study::whole(LINKS).with(&topology)
 }
 
-fn h100s(servers: u32) -> Study {
+pub fn h100s(servers: u32) -> Study {
     one_switch(8 * servers).with("servers.machine = 'dgx-h100'")
 }
 
-fn collective(study: &Study, operation: &str, size: &str, more: &str) -> Study {
+pub fn collective(study: &Study, operation: &str, size: &str, more: &str) -> Study {
     study.traffic(&format!("kind = 'collective', operation = '{operation}', size = '{size}'{more}"))
 }
 
@@ -32,7 +32,7 @@ fn choice(run: &Outcome) -> String {
     Vec::from_iter(names.into_iter().flatten()).join(" ")
 }
 
-fn micros(run: &Outcome) -> f64 {
+pub fn micros(run: &Outcome) -> f64 {
     run.real("traffic/0/iteration_time_ps") / 1e6
 }
 
@@ -80,7 +80,8 @@ fn mpi_goes_by_its_thresholds() {
     for (ranks, operation, size, algorithm) in [
         (8, "allreduce", "2KiB", "recursive-doubling"),
         (8, "allreduce", "2049B", "rabenseifner"),
-        (6, "allreduce", "2049B", "ring"),
+        (6, "allreduce", "2049B", "rabenseifner"),
+        (6, "allreduce", "193KiB", "ring"),
         (8, "allgather", "80KiB", "bruck"),
         (8, "allgather", "81KiB", "ring"),
         (8, "alltoall", "2KiB", "bruck"),

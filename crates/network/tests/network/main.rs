@@ -12,6 +12,7 @@ mod chakra_resources;
 mod chakra_writer;
 mod changing_paths;
 mod circuits;
+mod collective_laws;
 mod collectives;
 mod collectives_near_the_wire;
 mod deadlock;

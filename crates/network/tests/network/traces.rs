@@ -163,6 +163,25 @@ fn no_message_overtakes_another_from_its_source() {
 }
 
 #[test]
+fn a_message_waits_only_for_an_earlier_one_that_its_receive_could_take() {
+    let sends = "a: send 1200000b to 1 tag 1 nic 0; b: send 1200b to 1 tag 2 nic 1 cpu 1";
+    let answer_at = |first: &str, second: &str, wait: u32| {
+        let receives = format!(
+            "c: calc {wait} cpu 2; r1: recv 1b from {first}; r2: recv 1b from {second}; r2 requires c; \
+             s: send 1b to 0 tag 9 nic 1; s requires r2"
+        );
+        sent(&goal_with(&[sends, &receives], "nics = 2")).into_iter().map(|[time, ..]| time).max().unwrap()
+    };
+    // Word goes between a rank and its second NIC.
+    for first in ["0 tag 1", "-1 tag 1"] {
+        for second in ["0 tag 2", "-1 tag 2"] {
+            assert_eq!([1, 5000].map(|wait| answer_at(first, second, wait)), [TRIP + 3 * WORD, 5000 + WORD]);
+        }
+        assert!(answer_at(first, "0 tag -1", 1) > 100_000);
+    }
+}
+
+#[test]
 fn a_large_send_finishes_only_when_it_is_received() {
     let blocks = [
         "a: send 1200b to 1; b: send 1b to 1 tag 1; b requires a",

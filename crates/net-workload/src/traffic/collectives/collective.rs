@@ -11,12 +11,12 @@ use crate::host_costs::HostCosts;
 use crate::reduction::Portion;
 use crate::traffic::collectives::axes;
 use crate::traffic::collectives::in_network;
-use crate::traffic::collectives::part::Part;
 use crate::traffic::collectives::phase::Direction::{FromRoot, ToRoot};
 use crate::traffic::collectives::phase::Order::{FurthestFirst, NearestFirst};
 use crate::traffic::collectives::phase::Share::{MostToFurthest, MostToNearest, Whole};
-use crate::traffic::collectives::phase::{Exchange, Phase};
+use crate::traffic::collectives::phase::{Exchange, Phase, surplus};
 use crate::traffic::collectives::rail_trees::RailTrees;
+use crate::traffic::collectives::step::{Among, Step};
 
 /// A vector is shared among no more rings than leave each with blocks of this size. Smaller ones only add messages.
 const SMALLEST_BLOCK: Bytes = Bytes(4 << 10);
@@ -144,6 +144,12 @@ impl Operation {
 }
 
 impl Algorithm {
+    /// Whether it is made for servers, and so takes the ranks server by server under any library.
+    pub fn knows_servers(self) -> bool {
+        use Algorithm::*;
+        matches!(self, MultiRing | Hierarchical | InNetwork | RailTree | Nvls | NvlsTree)
+    }
+
     pub fn suits(self, ranks: u32) -> bool {
         use Algorithm::*;
         !matches!(self, RecursiveDoubling | RecursiveHalving | HalvingDoubling | Rabenseifner)
@@ -154,7 +160,7 @@ impl Algorithm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Collective {
     pub operation: Operation,
-    /// One of the operation's, which suits the group.
+    /// One of the operation's, which suits the group or is folded to fit it.
     pub algorithm: Algorithm,
     /// That of a library which has costs.
     pub protocol: Option<Protocol>,
@@ -167,91 +173,15 @@ pub struct Collective {
 /// How the groups that do a collective lie in servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Spread {
-    /// Each run of so many of a group's ranks is in one server.
+    /// Whether the ranks take their places by a [`Seating`](crate::traffic::collectives::seating::Seating), and not by their numbers.
+    pub is_seated: bool,
+    /// Each run of so many of those places is in one server.
     pub per_server: u32,
     /// The most servers that a group has, and the most [rings](crate::traffic::collectives::rings) that one can have.
     pub servers: u32,
     pub rings: u32,
     /// The box of chips that each fills, if any.
     pub axes: axes::Axes,
-}
-
-/// Which of a group's ranks go through a phase together.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Among {
-    All,
-    /// Those of each server.
-    Server,
-    /// Those that have the same place in their servers.
-    Rail,
-    /// The first of each server. The rest have no part.
-    Leaders,
-    /// Those along one axis of a box, which are so far apart.
-    Axis {
-        stride: u32,
-    },
-}
-
-/// One rank's part in one step: it sends all its messages, and waits for those that are sent to it.
-pub struct Step {
-    part: Part,
-    place: u32,
-    /// The phase's ranks are so far apart in the group, from this place on.
-    stride: u32,
-    base: u32,
-    /// In a direct exchange among servers: the rank, and how many each server has.
-    in_server: Option<(u32, u32)>,
-    /// Of each message, sent or received.
-    pub size: Bytes,
-    phase: Phase,
-    /// Whether the rank begins a chain through NICs. Nothing holds it back then, so it sends no faster than its own NIC
-    /// could, or its chunks would all queue in front of other rings'.
-    pub is_paced: bool,
-}
-
-impl Step {
-    /// The places in the group that it sends to.
-    pub fn peers(&self) -> impl Iterator<Item = u32> {
-        self.messages().map(|(peer, _)| peer)
-    }
-
-    /// The same, each with the size of its message.
-    pub fn messages(&self) -> impl Iterator<Item = (u32, Bytes)> {
-        let run = (0..self.part.sends).map(|nth| match self.in_server {
-            // It takes a server at a time, from its own place there. So no two ranks have the same receiver at once, though the
-            // blocks that stay in a server take no time on its NICs. Those come last.
-            Some((rank, size)) => {
-                let nth = nth + u32::from(nth >= self.phase.ranks - size);
-                (rank / size + 1 + nth / size) * size % self.phase.ranks + (rank + nth) % size
-            }
-            None => (self.part.first_peer + nth) % self.phase.ranks,
-        });
-        let peers = run.chain(self.part.other_peers.iter().copied());
-        let (mates, size) = self.part.to_server.unwrap_or_default();
-        let mate = move |ahead| (self.place - self.place % mates + (self.place + ahead) % mates, size);
-        peers.map(|peer| (self.base + peer * self.stride, self.size)).chain((1..mates).map(mate))
-    }
-
-    /// The places that send to it, if that is in slices.
-    pub fn senders(&self) -> impl Iterator<Item = u32> {
-        self.part.senders.iter().map(|sender| self.base + sender * self.stride)
-    }
-
-    /// How the switches take part in it, if they do.
-    pub fn in_network(&self) -> Option<in_network::InNetwork> {
-        let Exchange::InNetwork(stages) = self.phase.exchange else { return None };
-        self.part.uses_switches.then_some(stages)
-    }
-
-    pub fn receives(&self) -> u32 {
-        self.part.receives
-    }
-
-    /// How long the rank works once the step's messages have come.
-    pub fn work(&self, costs: &HostCosts) -> Time {
-        let received = Bytes(self.size.0.saturating_mul((self.part.receives - self.part.only_copied).into()));
-        self.phase.work(received, costs)
-    }
 }
 
 impl Collective {
@@ -301,11 +231,12 @@ impl Collective {
     pub fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
         use Algorithm::*;
         use Among::*;
-        use Exchange::{Binary, BruckAlltoall, Butterfly, Chain, Star};
+        use Exchange::{Binary, BruckAlltoall, Butterfly, Chain, Fold, Star};
         use Operation::*;
         let phase = |among, exchange, reduces| {
             let ranks = match among {
                 All => self.ranks,
+                Survivors => self.ranks - surplus(self.ranks),
                 Server => self.spread.per_server,
                 Rail | Leaders | Axis { .. } => self.ranks / self.spread.per_server,
             };
@@ -317,6 +248,11 @@ impl Collective {
         let there_and_back = |there, back| smallvec![reduce(All, there), copy(All, back)];
         let (ring, direct) = (Exchange::Ring, Exchange::Direct);
         let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
+        // As in MPICH, the ranks beyond a power of two leave their vectors to neighbours, and get the sum at the end.
+        let by_halves = |phases: &[(Among, Phase)]| match surplus(self.ranks) {
+            0 => phases.into(),
+            _ => [&[reduce(All, Fold(ToRoot))], phases, &[copy(All, Fold(FromRoot))]].concat().into(),
+        };
         let only = match (self.operation, self.algorithm) {
             (_, InNetwork) => Exchange::InNetwork(self.in_network().expect("that is its algorithm")),
             (_, Axes) => {
@@ -351,12 +287,14 @@ impl Collective {
                 );
             }
             (_, Rabenseifner) => {
-                return there_and_back(
-                    Butterfly(NearestFirst, MostToNearest),
-                    Butterfly(FurthestFirst, MostToNearest),
-                );
+                return by_halves(&[
+                    reduce(Survivors, Butterfly(NearestFirst, MostToNearest)),
+                    copy(Survivors, Butterfly(FurthestFirst, MostToNearest)),
+                ]);
             }
-            (Allreduce, RecursiveDoubling) => Butterfly(NearestFirst, Whole),
+            (Allreduce, RecursiveDoubling) => {
+                return by_halves(&[reduce(Survivors, Butterfly(NearestFirst, Whole))]);
+            }
             (_, RecursiveDoubling) => Butterfly(NearestFirst, MostToFurthest),
             (_, RecursiveHalving) => Butterfly(FurthestFirst, MostToFurthest),
             (Allreduce, Bruck) => {
@@ -396,26 +334,8 @@ impl Collective {
                 step -= phase.steps();
                 continue;
             }
-            let stride = match among {
-                Among::Rail | Among::Leaders => self.spread.per_server,
-                Among::Axis { stride } => stride,
-                Among::All | Among::Server => 1,
-            };
-            let rank = place / stride % phase.ranks;
-            let base = place - rank * stride;
-            let part =
-                if among == Among::Leaders && base > 0 { Part::default() } else { phase.part(rank, step) };
-            return Some(Step {
-                is_paced: part.sends > 0 && phase.chain_link(rank) == Some(0) && self.spread.servers > 1,
-                in_server: (among == Among::All && phase.exchange == Exchange::Direct)
-                    .then_some((rank, self.spread.per_server)),
-                part,
-                place,
-                stride,
-                base,
-                size: phase.size_at(rank, step),
-                phase,
-            });
+            let Spread { per_server, servers, .. } = self.spread;
+            return Some(Step::new((among, phase), step, place, [self.ranks, per_server, servers]));
         }
         None
     }
@@ -499,6 +419,7 @@ mod tests {
                 vector: Bytes(99_999),
                 ranks,
                 spread: Spread {
+                    is_seated: false,
                     per_server,
                     servers: ranks / per_server,
                     rings: 1,
@@ -508,7 +429,13 @@ mod tests {
         };
         let pairs =
             Operation::ALL.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));
-        pairs.flat_map(of).filter(|it| it.algorithm.suits(it.ranks) && it.algorithm != Algorithm::Axes)
+        let is_folded = |it: &Collective| {
+            it.operation == Allreduce
+                && matches!(it.algorithm, Algorithm::RecursiveDoubling | Algorithm::Rabenseifner)
+        };
+        pairs.flat_map(of).filter(move |it| {
+            (it.algorithm.suits(it.ranks) || is_folded(it)) && it.algorithm != Algorithm::Axes
+        })
     }
 
     #[test]
@@ -527,6 +454,8 @@ mod tests {
                         sent += step.size.0;
                     }
                     for (peer, size) in step.messages() {
+                        let is_known = steps[peer as usize].senders().any(|sender| sender as usize == rank);
+                        assert!(is_known || collective.rail_trees().is_some(), "{rank} in {collective:?}");
                         received[peer as usize] += 1;
                         heard[peer as usize].extend(&known);
                         sent += size.0;

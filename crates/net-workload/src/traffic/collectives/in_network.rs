@@ -50,6 +50,7 @@ impl InNetwork {
         Part {
             other_peers: spreads_to.into_iter().chain(gives_to).collect(),
             receives: gets_from.len() as u32 + only_copied,
+            senders: gets_from.into_iter().chain(collects_from).collect(),
             only_copied,
             uses_switches,
             ..Part::default()

@@ -10,3 +10,5 @@ pub(crate) mod part;
 pub(crate) mod phase;
 pub(crate) mod rail_trees;
 pub(crate) mod rings;
+pub(crate) mod seating;
+pub(crate) mod step;

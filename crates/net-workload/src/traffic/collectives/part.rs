@@ -13,7 +13,8 @@ pub struct Part {
     /// It sends to each other rank of its server, which has so many, a message of a size of its own.
     pub to_server: Option<(u32, Bytes)>,
     pub receives: u32,
-    /// Who sends those, where they come in [slices](crate::traffic::job::slices).
+    /// Who sends those: so many ranks from this one on, and the `senders`. Trees on rails name none.
+    pub run_of_senders: (u32, u32),
     pub senders: SmallVec<[u32; 4]>,
     /// Of those, the ones that it does not reduce, even if the phase does.
     pub only_copied: u32,
@@ -22,7 +23,8 @@ pub struct Part {
 }
 
 impl Part {
-    pub fn new(first_peer: u32, sends: u32, receives: u32) -> Self {
-        Self { first_peer, sends, receives, ..Self::default() }
+    /// Each is the first of a run of ranks, and its length.
+    pub fn new((first_peer, sends): (u32, u32), run_of_senders: (u32, u32)) -> Self {
+        Self { first_peer, sends, receives: run_of_senders.1, run_of_senders, ..Self::default() }
     }
 }

@@ -41,6 +41,8 @@ pub enum Exchange {
     Star(Direction),
     /// The vector, in chunks that follow each other round the ring, starting or ending at rank 0.
     Chain(Direction),
+    /// The vector, within as many of the first pairs as there are ranks beyond a power of two. The second of each is its root.
+    Fold(Direction),
     /// Each half of the vector, in chunks, up and down a tree of its own.
     DoubleTree,
     InNetwork(InNetwork),
@@ -79,11 +81,16 @@ pub struct Phase {
     pub reduces: bool,
 }
 
+/// How many ranks there are beyond a power of two.
+pub fn surplus(ranks: u32) -> u32 {
+    ranks - (1 << ranks.ilog2())
+}
+
 impl Phase {
     pub fn steps(&self) -> u32 {
         match self.exchange {
             Exchange::Ring | Exchange::RingBackwards | Exchange::Pairwise => self.ranks - 1,
-            Exchange::Direct | Exchange::Star(_) => (self.ranks > 1).into(),
+            Exchange::Direct | Exchange::Star(_) | Exchange::Fold(_) => (self.ranks > 1).into(),
             Exchange::Binary(_) => self.ranks.ilog2(),
             Exchange::DoubleTree => self.trees().steps(),
             Exchange::InNetwork(stages) => stages.steps(),
@@ -143,6 +150,7 @@ impl Phase {
             Exchange::Butterfly(_, Share::Whole)
             | Exchange::Binomial(_)
             | Exchange::Binary(_)
+            | Exchange::Fold(_)
             | Exchange::Prefix => p,
             Exchange::Subtrees(_) => {
                 let d = self.power(step);
@@ -170,18 +178,22 @@ impl Phase {
 
     pub fn part(&self, rank: u32, step: u32) -> Part {
         let p = self.ranks;
-        let swap = |peer: u32| Part::new(peer % p, 1, 1);
+        let pass = |ahead: u32| Part::new(((rank + ahead) % p, 1), ((rank + p - ahead) % p, 1));
         match self.exchange {
-            Exchange::Ring => swap(rank + 1),
-            Exchange::RingBackwards => swap(rank + p - 1),
-            Exchange::Pairwise => swap(rank + step + 1),
-            Exchange::Direct => Part::new(rank + 1, p - 1, p - 1),
-            Exchange::Butterfly(..) => swap(rank ^ self.power(step)),
-            Exchange::Bruck(Order::NearestFirst) => swap(rank + p - self.power(step)),
-            Exchange::Bruck(Order::FurthestFirst) | Exchange::BruckAlltoall => swap(rank + self.power(step)),
+            Exchange::Ring => pass(1),
+            Exchange::RingBackwards => pass(p - 1),
+            Exchange::Pairwise => pass(step + 1),
+            Exchange::Direct => Part::new((rank + 1, p - 1), (rank + 1, p - 1)),
+            Exchange::Butterfly(..) => Part::new((rank ^ self.power(step), 1), (rank ^ self.power(step), 1)),
+            Exchange::Bruck(Order::NearestFirst) => pass(p - self.power(step)),
+            Exchange::Bruck(Order::FurthestFirst) | Exchange::BruckAlltoall => pass(self.power(step)),
             Exchange::Prefix => {
                 let d = self.power(step);
-                Part::new(rank + d, (rank + d < p).into(), (rank >= d).into())
+                Part::new((rank + d, (rank + d < p).into()), (rank.saturating_sub(d), (rank >= d).into()))
+            }
+            Exchange::Fold(_) if rank >= 2 * surplus(p) => Part::default(),
+            Exchange::Fold(direction) => {
+                direction.part(rank.is_multiple_of(2).then_some(rank + 1), rank & !1, rank % 2)
             }
             Exchange::Binomial(direction) | Exchange::Subtrees(direction) => {
                 let d = self.power(step);
@@ -204,9 +216,25 @@ impl Phase {
                 // Chunk c crosses link l in step l + c.
                 let carries = |link: u32| link < p - 1 && (link..link + self.chunks()).contains(&step);
                 let receives = link.checked_sub(1).is_some_and(carries).into();
-                Part::new((rank + 1) % p, carries(link).into(), receives)
+                Part::new(((rank + 1) % p, carries(link).into()), (rank + p - 1, receives))
             }
         }
+    }
+
+    /// The most that a rank sends or receives in a step, summed over the steps.
+    pub fn busiest(&self) -> f64 {
+        let messages = match self.exchange {
+            Exchange::Direct | Exchange::Star(_) => self.ranks - 1,
+            Exchange::Binary(_) => (self.ranks - 1).min(2),
+            Exchange::DoubleTree => 2 * (self.ranks - 1).min(2),
+            _ => 1,
+        };
+        let bytes = match self.steps() {
+            // Only those that go by powers of two differ from each other.
+            steps @ ..=u32::BITS => (0..steps).map(|step| self.size(step).0 as f64).sum(),
+            steps => f64::from(steps) * self.size(0).0 as f64,
+        };
+        f64::from(messages) * bytes
     }
 
     /// How many messages of which size all ranks send together.
@@ -218,6 +246,7 @@ impl Phase {
             }
             Exchange::Binomial(_) | Exchange::Binary(_) | Exchange::Star(_) => (self.steps().min(1), p - 1.0),
             Exchange::DoubleTree => (self.steps().min(1), 4.0 * f64::from(self.trees().chunks) * (p - 1.0)),
+            Exchange::Fold(_) => (1, surplus(self.ranks).into()),
             Exchange::Chain(_) => (self.steps().min(1), f64::from(self.chunks()) * (p - 1.0)),
             Exchange::InNetwork(stages) => (1, stages.messages().iter().sum()),
             // They have several sizes, and list their own.
@@ -243,10 +272,10 @@ impl Phase {
 impl Direction {
     /// The part of a rank that is joined in this step to a parent, or to some consecutive children.
     fn part(self, parent: Option<u32>, first_child: u32, children: u32) -> Part {
-        let parents = parent.is_some().into();
+        let (parents, children) = ((parent.unwrap_or(0), parent.is_some().into()), (first_child, children));
         match self {
-            Self::FromRoot => Part::new(first_child, children, parents),
-            Self::ToRoot => Part::new(parent.unwrap_or(0), parents, children),
+            Self::FromRoot => Part::new(children, parents),
+            Self::ToRoot => Part::new(parents, children),
         }
     }
 }

@@ -7,7 +7,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize};
 use warpsim_model::{Bytes, Invalid};
 
-use super::layout::Layout;
+use super::layout::{Layout, Runs};
 use super::library;
 use crate::scenario::text_or_table::text_or_table;
 use crate::traffic::blueprint::Blueprint;
@@ -96,14 +96,23 @@ pub fn preferring(
     layout: &Layout,
     entry: &Blueprint,
 ) -> Collective {
-    let &Layout { ranks, mut spread, per_endpoint } = layout;
     let named = wanted.and_then(|wanted| fitted(wanted, operation, layout, entry));
-    // Without a scale-up switch, a server's endpoints gain nothing by going to each other first.
-    if named == Some(Algorithm::InNetwork) && entry.servers().scale_up.is_none() {
-        spread = Spread { per_server: per_endpoint, ..spread };
-    }
-    let algorithm = operation.algorithms()[0];
-    library::choose(Collective { operation, algorithm, protocol: None, vector, ranks, spread }, named, entry)
+    let chosen = |seated: Option<Runs>| {
+        let runs = seated.unwrap_or(layout.runs);
+        // Without a scale-up switch, a server's endpoints gain nothing by going to each other first.
+        let is_flat = named == Some(Algorithm::InNetwork) && entry.servers().scale_up.is_none();
+        let per_server = if is_flat { runs.per_endpoint } else { runs.per_server };
+        let spread = Spread { is_seated: seated.is_some(), per_server, ..layout.spread };
+        let (algorithm, ranks) = (operation.algorithms()[0], layout.ranks);
+        library::choose(
+            Collective { operation, algorithm, protocol: None, vector, ranks, spread },
+            named,
+            entry,
+        )
+    };
+    // A box has an order of its own.
+    let seated = layout.seated.filter(|_| library::seats(operation, named, entry));
+    Some(chosen(seated)).filter(|it| it.algorithm != Algorithm::Axes).unwrap_or_else(|| chosen(None))
 }
 
 /// What a name stands for in such a group, if anything.

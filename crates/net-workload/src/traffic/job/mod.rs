@@ -15,6 +15,7 @@ pub mod chakra;
 pub(super) mod choice;
 mod description;
 pub(super) mod estimate;
+mod exchange;
 mod groups;
 pub mod inference;
 pub(super) mod layout;

@@ -7,20 +7,22 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Time, ensure, impossible};
 
 use super::account::Account;
+use super::exchange::Exchange;
 use super::groups::Groups;
 use super::library;
-use super::library::gpu::{Gpu, Sent};
-use super::program::{Bookings, CONFIRMED, Group, News, Planned, Program, Task};
+use super::library::gpu::{Gpu, Load};
+use super::program::{Bookings, CONFIRMED, News, Planned, Program, Task};
 use super::slices::Slices;
 use super::small_map::SmallMap;
 use crate::containers::portable_map::PortableMap;
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::reduction::Contribution;
-use crate::traffic::collectives::collective::Step;
 use crate::traffic::collectives::in_network::InNetwork;
 use crate::traffic::collectives::outline::{Gathering, Meeting};
 use crate::traffic::collectives::rings::Seat;
+use crate::traffic::collectives::seating::seat_of;
+use crate::traffic::collectives::step::Step;
 use crate::traffic::host::Host;
 use crate::traffic::members::Members;
 use crate::traffic::slots::{LOCAL, Slots};
@@ -71,7 +73,9 @@ struct Running {
     since: Time,
     /// Of a collective: the step that it waits in, or is about to take.
     step: u32,
-    /// That step can't end before the rank has had the time to send its own messages.
+    /// The rank's place in the order that its algorithm goes by.
+    seat: u32,
+    /// That step can't end before the rank has had the time to send and to receive its messages.
     sent_at: Time,
     ring: Option<Ring>,
 }
@@ -87,12 +91,12 @@ struct Ring {
 impl Running {
     /// The step that it is at and the tag of that step's messages, if it is a collective that has not ended.
     fn step(&self) -> Option<(Step, u32)> {
-        let Task::Collective { collective, place, first_tag, .. } = self.task else { return None };
+        let Task::Collective { collective, first_tag, .. } = self.task else { return None };
         let Some(Ring { number, of, seat }) = self.ring else {
-            return Some((collective.step(place, self.step)?, first_tag.wrapping_add(self.step)));
+            return Some((collective.step(self.seat, self.step)?, first_tag.wrapping_add(self.step)));
         };
         let step =
-            collective.shared_among(of, number).step(seat.map_or(place, |it| it.position), self.step)?;
+            collective.shared_among(of, number).step(seat.map_or(self.seat, |it| it.position), self.step)?;
         Some((step, first_tag.wrapping_add(self.step * of + number)))
     }
 }
@@ -239,6 +243,7 @@ impl<P: Program> Turn<'_, P> {
                 task,
                 since: now,
                 step: 0,
+                seat: 0,
                 sent_at: now,
                 ring: None,
             };
@@ -256,7 +261,8 @@ impl<P: Program> Turn<'_, P> {
                     false
                 }
                 Task::Collective { .. } if self.host.gathers() && self.hand_to_host(running) => false,
-                Task::Collective { collective, .. } => {
+                Task::Collective { collective, group, place, .. } => {
+                    running.seat = seat_of(self.groups.seating(&collective, group), place);
                     self.is_done_at_once(library::lead(&collective, self.costs, self.library), running)
                 }
                 Task::Send { to, size, tag } if self.rank.is_leader => {
@@ -365,48 +371,52 @@ impl<P: Program> Turn<'_, P> {
             self.finish(*running);
             return Ok(false);
         };
-        if collective.is_sliced() {
-            let awaited = self.send_in_slices(&step, group, tag)?;
-            running.sent_at = self.host.now()
-                + self.slices.pace(
-                    [collective.ranks, collective.spread.per_server],
-                    step.size,
-                    self.host.bandwidth(),
-                );
-            return Ok(self.receive(tag, awaited, *running)? && self.end_step(running));
-        }
-        let (mut sent, sizing) = (Sent::default(), self.program.sizing(running.id, &self.rank.progress));
-        for (peer, size) in step.messages() {
-            let peer = running.ring.and_then(|ring| ring.seat).map_or(peer, |seat| seat.successor);
+        let (seating, in_ring) =
+            (self.groups.seating(&collective, group), running.ring.and_then(|ring| ring.seat));
+        let exchange = Exchange { collective: &collective, step: &step, group, place, seating, in_ring };
+        let (mut sent, sizing) = (Load::default(), self.program.sizing(running.id, &self.rank.progress));
+        for (peer, size) in exchange.messages() {
             let planned = Planned { task: running.id, places: [place, peer], size };
             let size = match sizing {
+                _ if collective.is_sliced() => size,
                 Some(sizing) => self.program.size_by(sizing, self.rank.number, planned),
                 None => self.program.message_size(planned, &self.rank.progress, self.host.random()),
             };
             let to = self.program.member(group, peer);
-            self.send(to, size, tag)?;
+            if !collective.is_sliced() {
+                self.send(to, size, tag)?;
+            }
             if self.library.is_some() {
                 sent.add(size, self.host.shares_server_with(self.members.at(to)));
             }
         }
-        if let Some(library) = self.library {
-            running.sent_at = self.host.now().saturating_add(library.sending(&collective, &sent));
+        let is_near = |rank| self.host.shares_server_with(self.members.at(rank));
+        let mut least = self
+            .library
+            .map_or(Time::ZERO, |it| exchange.least_time(it, sent, (self.program, sizing), is_near));
+        let mut awaited = step.receives();
+        if collective.is_sliced() {
+            awaited = self.send_in_slices(&exchange, tag)?;
+            let spread = [collective.ranks, collective.spread.per_server];
+            least = least.max(self.slices.pace(spread, step.size, self.host.bandwidth()));
         }
+        running.sent_at = self.host.now().saturating_add(least);
         if let Some(InNetwork { portions, size: vector, .. }) = step.in_network() {
-            let tree = self.groups.tree(&collective, group, place);
+            let tree = self.groups.tree(&collective, group, running.seat);
             let (tree, rank) = tree.ok_or_else(|| impossible!("{group:?} has no tree"))?;
             let result_tag = self.tag_for(self.rank.number, tag);
             self.host.contribute(Contribution { tree, tag, rank, vector, portions, result_tag })?;
         }
-        Ok(self.receive(tag, step.receives(), *running)? && self.end_step(running))
+        Ok(self.receive(tag, awaited, *running)? && self.end_step(running))
     }
 
     /// Returns how many slices the rank gets in that step.
-    fn send_in_slices(&mut self, step: &Step, group: Group, tag: u32) -> Result<u32, Impossible> {
+    fn send_in_slices(&mut self, exchange: &Exchange, tag: u32) -> Result<u32, Impossible> {
+        let &Exchange { step, group, .. } = exchange;
         let (me, count) = (self.host.me(), self.slices.count(step.size));
         for nth in 0..count {
             let [start, end] = [nth, nth + 1].map(|first| self.slices.bytes_in(first, step.size));
-            for to in step.peers().map(|peer| self.program.member(group, peer)) {
+            for to in exchange.messages().map(|(peer, _)| self.program.member(group, peer)) {
                 let endpoint = self.members.at(to);
                 if self.host.takes_own_nic(me, endpoint) {
                     self.host.send_slice(endpoint, step.size, start..end, self.tag_for(to, tag))?;
@@ -415,7 +425,7 @@ impl<P: Program> Turn<'_, P> {
                 }
             }
         }
-        let senders = step.senders().map(|place| self.members.at(self.program.member(group, place)));
+        let senders = exchange.senders().map(|place| self.members.at(self.program.member(group, place)));
         Ok(senders.map(|sender| if self.host.takes_own_nic(sender, me) { count } else { 1 }).sum())
     }
 

@@ -2,9 +2,10 @@
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 
+use super::exchange;
 use super::groups::Groups;
 use super::library;
-use super::library::gpu::{Gpu, Sent};
+use super::library::gpu::{Gpu, Load};
 use super::program::{Group, Planned, Program};
 use super::slices::Slices;
 use crate::host_costs::HostCosts;
@@ -14,6 +15,7 @@ use crate::traffic::collectives::collective::{Algorithm, Collective};
 use crate::traffic::collectives::outline::{Action, Gathering, Kind, Outline, Stage};
 use crate::traffic::collectives::phase::Exchange;
 use crate::traffic::collectives::rings::Seat;
+use crate::traffic::collectives::seating::seat_of;
 use crate::traffic::members::Members;
 
 pub fn outline<'a, P: Program>(gathering: Gathering, job: Setting<'a, P>) -> Box<dyn Outline + 'a> {
@@ -133,30 +135,32 @@ impl<P: Program> Outline for Collectives<'_, P> {
     }
 
     fn act(&self, place: u32, step: u32, bandwidth: Bandwidth, each: &mut dyn FnMut(Action)) {
-        let (Setting { program, costs, library, slices, servers, .. }, collective) =
+        let (Setting { program, members, groups, costs, library, slices, servers }, collective) =
             (&self.job, &self.collective);
         let (group, own) = (self.groups[(place / collective.ranks) as usize], place % collective.ranks);
         let server_at = |place: u32| servers.server_of(self.endpoints[place as usize]);
         let (rank, server, mut messages) = (program.member(group, own), server_at(place), Vec::new());
-        for (ring, (share, seat)) in (0..).zip(self.shares(group, own)) {
-            let Some(step) = share.step(seat.map_or(own, |seat| seat.position), step) else { continue };
+        let seating = groups.seating(collective, group);
+        for (ring, (share, in_ring)) in (0..).zip(self.shares(group, own)) {
+            let seat = in_ring.map_or_else(|| seat_of(seating, own), |seat| seat.position);
+            let Some(step) = share.step(seat, step) else { continue };
+            let exchange =
+                exchange::Exchange { collective, step: &step, group, place: own, seating, in_ring };
             messages.clear();
-            messages.extend(step.messages().map(|(peer, size)| {
-                let peer = seat.map_or(peer, |seat| seat.successor);
+            messages.extend(exchange.messages().map(|(peer, size)| {
                 let planned = Planned { task: 0, places: [own, peer], size };
                 (place - own + peer, program.size_by(self.sizing, rank, planned).max(Bytes(1)))
             }));
-            let sending = match library {
-                _ if collective.is_sliced() => {
-                    slices.pace([collective.ranks, collective.spread.per_server], step.size, bandwidth)
-                }
-                Some(library) => {
-                    let mut sent = Sent::default();
-                    messages.iter().for_each(|&(peer, size)| sent.add(size, server_at(peer) == server));
-                    library.sending(collective, &sent)
-                }
-                None => Time::ZERO,
-            };
+            let mut sending = library.map_or(Time::ZERO, |library| {
+                let mut sent = Load::default();
+                messages.iter().for_each(|&(peer, size)| sent.add(size, server_at(peer) == server));
+                let is_near = |rank| servers.server_of(members.at(rank)) == server;
+                exchange.least_time(library, sent, (*program, Some(self.sizing)), is_near)
+            });
+            if collective.is_sliced() {
+                let spread = [collective.ranks, collective.spread.per_server];
+                sending = sending.max(slices.pace(spread, step.size, bandwidth));
+            }
             each(Action { ring, messages: &messages, sending, work: step.work(costs) });
         }
     }

@@ -1,5 +1,5 @@
-//! Pairing messages with receives, as MPI does: the oldest that fits, and no message overtakes another
-//! from the same source. A message is known by its send.
+//! Pairing messages with receives, as MPI does: the oldest that fits, and no message overtakes another from the same
+//! source that its receive could take. A message is known by its send.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +21,8 @@ fn oldest<K: Ord + Copy, V: Copy>(queues: &Queues<K, V>, key: K) -> Option<((K, 
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Matching {
-    /// The messages that each source has sent, and that have yet to be offered to receives.
-    coming: Queues<u32>,
+    /// The messages that have been sent, and have yet to be offered to receives, in each of their [lanes].
+    coming: Queues<Selector>,
     /// Those of them that have arrived, ahead of an earlier one.
     pub early: BTreeSet<OpId>,
     /// The receives that wait for a message.
@@ -40,31 +40,61 @@ impl Matching {
 
     /// Gives a message its place among those of its source. One that took only a picosecond may be here already.
     pub fn expect(&mut self, send: OpId, schedule: &Schedule) -> Vec<(OpId, Posted)> {
-        let (source, turn) = (schedule.rank(send), self.turn());
-        self.coming.insert((source, turn), send);
-        self.offer_in_order(source, schedule)
+        let turn = self.turn();
+        self.coming.extend(lanes(send, schedule).map(|lane| ((lane, turn), send)));
+        self.offer_in_order(send, schedule)
     }
 
     /// Takes a message in, and returns the pairs of send and receive that this makes.
     pub fn arrive(&mut self, send: OpId, schedule: &Schedule) -> Vec<(OpId, Posted)> {
         self.early.insert(send);
-        self.offer_in_order(schedule.rank(send), schedule)
+        self.offer_in_order(send, schedule)
     }
 
-    fn offer_in_order(&mut self, source: u32, schedule: &Schedule) -> Vec<(OpId, Posted)> {
+    /// Offers what has arrived in the lanes of a message.
+    fn offer_in_order(&mut self, send: OpId, schedule: &Schedule) -> Vec<(OpId, Posted)> {
         let mut pairs = Vec::new();
-        while let Some((place, next)) = oldest(&self.coming, source)
-            && self.early.remove(&next)
+        let Some(widest) = lanes(send, schedule).last() else { return pairs };
+        while let Some(((_, turn), next)) = oldest(&self.coming, widest)
+            && self.early.contains(&next)
         {
-            self.coming.remove(&place);
+            self.take_out(next, turn, schedule);
             pairs.extend(self.offer(next, schedule).map(|receive| (next, receive)));
+        }
+        if schedule.header().contents.has_wildcards {
+            // A receive for any tag may have stood between any message and its own.
+            let waiting =
+                if pairs.is_empty() { vec![send] } else { Vec::from_iter(self.early.iter().copied()) };
+            for envelope in waiting.into_iter().filter_map(|send| schedule.envelope(send)) {
+                pairs.extend(std::iter::from_fn(|| self.pair_ahead(envelope, schedule)));
+            }
         }
         pairs
     }
 
-    fn offer(&mut self, send: OpId, schedule: &Schedule) -> Option<Posted> {
+    /// Pairs the first message with this envelope if it has arrived, and its receive names its tag. No message that it has
+    /// overtaken could have had that receive.
+    fn pair_ahead(&mut self, envelope: Selector, schedule: &Schedule) -> Option<(OpId, Posted)> {
+        let ((_, turn), send) =
+            oldest(&self.coming, envelope).filter(|(_, send)| self.early.contains(send))?;
+        let place = self.fitting(send, schedule).filter(|(selector, _)| selector.tag != Selector::ANY_TAG)?;
+        self.take_out(send, turn, schedule);
+        Some((send, self.posted.remove(&place)?))
+    }
+
+    fn take_out(&mut self, send: OpId, turn: u32, schedule: &Schedule) {
+        self.early.remove(&send);
+        lanes(send, schedule).for_each(|lane| _ = self.coming.remove(&(lane, turn)));
+    }
+
+    /// The place of the oldest receive that would take a message.
+    fn fitting(&self, send: OpId, schedule: &Schedule) -> Option<(Selector, u32)> {
         let fitting = selectors(send, schedule).filter_map(|selector| oldest(&self.posted, selector));
-        if let Some((place, _)) = fitting.min_by_key(|&((_, turn), _)| turn) {
+        fitting.map(|(place, _)| place).min_by_key(|&(_, turn)| turn)
+    }
+
+    fn offer(&mut self, send: OpId, schedule: &Schedule) -> Option<Posted> {
+        if let Some(place) = self.fitting(send, schedule) {
             return self.posted.remove(&place);
         }
         let turn = self.turn();
@@ -77,11 +107,26 @@ impl Matching {
         let Some(((_, turn), send)) = oldest(&self.unexpected, selector) else {
             let turn = self.turn();
             self.posted.insert((selector, turn), receive);
-            return None;
+            let envelopes = match selector {
+                _ if self.early.is_empty() || selector.tag == Selector::ANY_TAG => return None,
+                Selector { source: Selector::ANY_SOURCE, tag } => self
+                    .early
+                    .iter()
+                    .filter_map(|&send| schedule.envelope(send))
+                    .filter(|it| it.tag == tag)
+                    .collect(),
+                envelope => vec![envelope],
+            };
+            return envelopes.into_iter().find_map(|it| self.pair_ahead(it, schedule)).map(|(send, _)| send);
         };
         selectors(send, schedule).for_each(|selector| _ = self.unexpected.remove(&(selector, turn)));
         Some(send)
     }
+}
+
+/// The queues in which a message keeps its order: that of its source and tag, and if receives may take any tag, that of its source.
+fn lanes(send: OpId, schedule: &Schedule) -> impl Iterator<Item = Selector> {
+    selectors(send, schedule).filter(|selector| selector.source != Selector::ANY_SOURCE)
 }
 
 fn selectors(send: OpId, schedule: &Schedule) -> impl Iterator<Item = Selector> {

@@ -2,7 +2,7 @@
 //!
 //! It estimates each pair of an algorithm and a protocol as a latency plus a transfer, and takes the quickest. The winner's
 //! messages are then simulated. A step begins with a *hop*. It ends when its messages have come, and the protocol's rate has
-//! let the rank send its own.
+//! let the rank send its own and receive those.
 //!
 //! All times here are picoseconds, and rates are bytes in one.
 
@@ -14,6 +14,8 @@ use crate::traffic::collectives::collective::Algorithm;
 use crate::traffic::collectives::collective::Algorithm::*;
 use crate::traffic::collectives::collective::Operation::*;
 use crate::traffic::collectives::collective::{Collective, Protocol, Spread};
+use crate::traffic::collectives::phase::Exchange;
+use crate::traffic::collectives::step::Among;
 
 /// The share of a ring's rate that trees reach.
 const TREE_SHARE: f64 = 0.708;
@@ -62,15 +64,15 @@ pub struct Gpu {
     wire: f64,
 }
 
-/// What a rank has sent in one step.
+/// What a rank sends, or receives, in one step.
 #[derive(Default)]
-pub struct Sent {
+pub struct Load {
     in_server: f64,
     by_nic: f64,
     nic_messages: u32,
 }
 
-impl Sent {
+impl Load {
     pub fn add(&mut self, size: Bytes, stays_in_server: bool) {
         *(if stays_in_server { &mut self.in_server } else { &mut self.by_nic }) += size.0 as f64;
         self.nic_messages += u32::from(!stays_in_server);
@@ -139,15 +141,22 @@ impl Gpu {
         if let Some(Estimate { latency, transfer }) = self.pipeline(collective) {
             return latency + transfer;
         }
-        // A mean step stands for all, since only the protocol is left to choose.
-        let steps = f64::from(collective.steps().max(1));
-        let bytes = collective.messages().map(|(count, size, _)| count * size.0 as f64).sum::<f64>();
-        let each = bytes / f64::from(collective.ranks) / steps;
-        let sent = match collective.spread.servers {
-            1 => Sent { in_server: each, ..Sent::default() },
-            _ => Sent { by_nic: each, ..Sent::default() },
-        };
-        steps * (self.hop(collective).0 + self.sending(collective, &sent).0) as f64
+        // Each phase takes as long as its busiest rank.
+        let (ranks, Spread { per_server, servers, .. }) = (f64::from(collective.ranks), collective.spread);
+        let phases =
+            collective.shared_among(collective.rings(), 0).phases().into_iter().map(|(among, phase)| {
+                let near = match phase.exchange {
+                    _ if among == Among::Server || servers == 1 => 1.0,
+                    Exchange::Direct | Exchange::Star(_) if among == Among::All => {
+                        f64::from(per_server - 1) / (ranks - 1.0)
+                    }
+                    _ => 0.0,
+                };
+                let bytes = phase.busiest();
+                let load = Load { in_server: near * bytes, by_nic: (1.0 - near) * bytes, nic_messages: 0 };
+                self.least_time(collective, &load, &load).0 as f64
+            });
+        Self::steps(collective) * self.hop(collective).0 as f64 + phases.sum::<f64>()
     }
 
     /// The hops in a server and between two, and the rates of a port and of a NIC, under the collective's protocol.
@@ -224,8 +233,8 @@ impl Gpu {
         Time(time as u64)
     }
 
-    /// How long a rank takes at least to send what it has in a step.
-    pub fn sending(&self, collective: &Collective, sent: &Sent) -> Time {
+    /// How long a step lasts at least.
+    pub fn least_time(&self, collective: &Collective, sent: &Load, received: &Load) -> Time {
         if let Some(estimate) = self.pipeline(collective) {
             let left = if collective.algorithm == Nvls { 0.0 } else { estimate.transfer };
             return Time((left / Self::steps(collective)) as u64);
@@ -236,6 +245,7 @@ impl Gpu {
         let forwarded =
             if collective.operation == Alltoall && self.forwards { 1.0 - 1.0 / per_server } else { 0.0 };
         let transfer = ((sent.in_server + forwarded * sent.by_nic) / port).max(sent.by_nic / nic);
-        Time((posts * self.post + transfer) as u64)
+        let receiving = (received.in_server / port).max(received.by_nic / nic);
+        Time((posts * self.post + transfer).max(receiving) as u64)
     }
 }

@@ -12,7 +12,7 @@ use self::gpu::Gpu;
 use crate::host_costs::HostCosts;
 use crate::scenario::server_keys::LibraryKind;
 use crate::traffic::blueprint::Blueprint;
-use crate::traffic::collectives::collective::{Algorithm, Collective};
+use crate::traffic::collectives::collective::{Algorithm, Collective, Operation};
 
 fn kind(entry: &Blueprint) -> LibraryKind {
     let library = entry.host_costs().library();
@@ -24,6 +24,13 @@ fn kind(entry: &Blueprint) -> LibraryKind {
 pub fn costs(entry: &Blueprint) -> Option<Gpu> {
     let library = entry.host_costs().library();
     (kind(entry) == LibraryKind::Gpu && library.has_costs()).then(|| Gpu::new(library, entry))
+}
+
+/// Whether it takes the ranks server by server. A scan's result depends on their order, and MPI runs a textbook algorithm
+/// that is named to it by their numbers.
+pub fn seats(operation: Operation, named: Option<Algorithm>, entry: &Blueprint) -> bool {
+    operation != Operation::Scan
+        && (kind(entry) == LibraryKind::Gpu || named.is_none_or(Algorithm::knows_servers))
 }
 
 /// The collective by the `named` algorithm or else the library's, and with the library's protocol.

@@ -11,7 +11,9 @@ pub fn algorithm(collective: &Collective) -> Algorithm {
     let (vector, block) = (collective.vector.0, collective.block().0);
     let by_halves = |algorithm, other| if collective.ranks.is_power_of_two() { algorithm } else { other };
     match collective.operation {
-        Allreduce if vector <= 2 * KIB => by_halves(RecursiveDoubling, Bruck),
+        Allreduce if vector <= 2 * KIB => RecursiveDoubling,
+        // With larger blocks, the ring's many steps cost less than folding the ranks does.
+        Allreduce if block <= 32 * KIB => Rabenseifner,
         Allreduce => by_halves(Rabenseifner, Ring),
         Allgather if vector <= 80 * KIB => Bruck,
         Allgather => Ring,
