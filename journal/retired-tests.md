@@ -74,3 +74,7 @@ The row of the guides' pages was not checked. The others are as strict, or have 
 | --- | --- |
 | `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |
 | Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |
+
+`queue/choosing.rs` and `test_a_search_screens_refines_and_says_what_it_would_cost` asked for numbers as text, which was [the bug](bugs/values-lost-their-types.md). They now ask for the same numbers as numbers.
+
+`mpi_goes_by_its_thresholds` asked for a ring for a small allreduce among six ranks, which was [the bug](bugs/collectives-escaped-their-library.md). It now has a case on each side of the new threshold.

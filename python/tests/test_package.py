@@ -310,7 +310,7 @@ def test_a_search_screens_refines_and_says_what_it_would_cost(design):
     vary = {"topology.parents.1": [-1, 9, 18, 36]}
     search = {"fidelity": "flow", "skip_invalid": True, "where": "price < 2e6", "refine": 1, "out": "search"}
     forecast = warpsim.sweep(racks, vary, dry_run=True, **search)
-    assert list(forecast["topology.parents.1"]) == ["9", "18"] and not Path("search").exists()
+    assert list(forecast["topology.parents.1"]) == [9, 18] and not Path("search").exists()
     assert len(forecast.attrs["skipped"]) == 2 and forecast.attrs["expected_refine_core_s"] > 0
 
     table = warpsim.sweep(racks, vary, refine_set={"traffic.experts.sequence": 32}, workers=2, **search)

@@ -76,11 +76,9 @@ def run(
             raise
         except UnmetExpectation as error:
             error.run = Run(folder)
+            _pass_on_warnings(error.answer)
             raise
-    if done.get("outcome", "completed") != "completed":
-        warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=2)
-    for warning in done.get("warnings", ()):
-        warnings.warn(f"{warning['code']}: {warning['text']}", stacklevel=2)
+    _pass_on_warnings(done)
     _warn_if_past(Run(folder), _options(until=until) + _deciding(flags))
     return Run(folder)
 
@@ -153,6 +151,7 @@ def sweep(
     runs, folders = pandas.read_parquet(table["parquet"]), [row["folder"] for row in table["rows"]]
     if list(runs["folder"]) != folders:
         raise Error(f"another sweep has replaced the table in {out}; give each its own `out`")
+    _restore_types(runs)
     if frame is None:
         frame = runs
     elif keys := list(frame.columns[: list(frame.columns).index("seeds")]):
@@ -167,8 +166,17 @@ def sweep(
     return frame
 
 
+def _restore_types(runs: pandas.DataFrame) -> None:
+    """A column of truths that has gaps is read as objects, and one that has only gaps as text."""
+    for name in runs.columns[runs.isna().any()]:
+        if name in ("pareto", "too_close") or pandas.api.types.infer_dtype(runs[name]) == "boolean":
+            runs[name] = runs[name].astype(object).astype("boolean")
+        elif name == "rank":
+            runs[name] = runs[name].astype(float)
+
+
 def _forecast(answer: Mapping[str, Any]) -> pandas.DataFrame:
-    rows = [run["values"] | {key: run[key] for key in ("price", "expected_core_s")} for run in answer["to_run"]]
+    rows = [run["row"] | {key: run[key] for key in ("price", "expected_core_s")} for run in answer["to_run"]]
     frame = pandas.DataFrame(rows, columns=None if rows else ["price", "expected_core_s"])
     frame.attrs.update({key: answer[key] for key in ("expected_core_s", "expected_refine_core_s", "skipped")})
     return frame
@@ -216,7 +224,7 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
 def diff(old: StrPath, new: StrPath) -> dict[str, Any]:
     """The `keys` and the `figures` in which two runs or estimates differ, as frames, and any `notes`."""
     answer = execute("diff", ["--json", "--", str(Path(old)), str(Path(new))])
-    keys = pandas.DataFrame(answer["keys"], columns=["name", "old", "new"]).set_index("name")
+    keys = pandas.DataFrame(answer["keys"], columns=["name", "old", "new", "change"], dtype=object).set_index("name")
     figures = pandas.DataFrame(answer["figures"], columns=["name", "old", "new", "change"]).set_index("name")
     return {"keys": keys, "figures": figures, "notes": answer["notes"]}
 
@@ -225,6 +233,13 @@ def trace(run: StrPath, out: StrPath = "trace.json", *, ranks: Iterable[int] = (
     """Writes what the ranks of a run's jobs did as a file for Perfetto, and returns its path."""
     execute("trace", [f"--out={Path(out).absolute()}", *(f"--ranks={rank}" for rank in ranks), "--", str(Path(run))])
     return Path(out)
+
+
+def _pass_on_warnings(done: Mapping[str, Any]) -> None:
+    if done.get("outcome", "completed") != "completed":
+        warnings.warn(f"the run's outcome is {done['outcome']}", stacklevel=3)
+    for warning in done.get("warnings", ()):
+        warnings.warn(f"{warning['code']}: {warning['text']}", stacklevel=3)
 
 
 def _warn_if_past(run: Run, options: Sequence[str]) -> None:

@@ -60,7 +60,9 @@ def execute(command: str, arguments: Sequence[str], progress: bool | None = Fals
         said = log.read().rstrip()
     # A sweep in which some runs met a bug, or missed an expectation, has its table all the same.
     if status != 0 and not (status in (3, 4) and line.get("type") == "table"):
-        failure = {2: BadInput, 3: ImpossibleState, 4: UnmetExpectation}.get(status, Error)
+        if status == 4:
+            raise UnmetExpectation(said, line)
+        failure = {2: BadInput, 3: ImpossibleState}.get(status, Error)
         raise failure(said or f"it ended with status {status}")
     if said:
         warnings.warn(said, stacklevel=3)

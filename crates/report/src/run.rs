@@ -80,7 +80,7 @@ impl Source {
 /// What a run was given and what it found.
 pub struct Record {
     /// Each value under the key that `--set` would give it, and a checksum of each file.
-    pub settings: BTreeMap<String, String>,
+    pub settings: settings::Settings,
     /// Its result, its estimate, or what it had measured at `--until`.
     pub result: Value,
 }
@@ -118,7 +118,8 @@ pub struct Run {
     build: Option<String>,
     /// Whether [the page's defaults](network::defaults) are those that it ran with.
     has_our_defaults: bool,
-    settings: BTreeMap<String, String>,
+    #[serde(serialize_with = "settings::as_text")]
+    settings: settings::Settings,
     /// `result.json`, `estimate.json`, or for a run that is not over its partial result, which has `until_ps`.
     result: Option<Value>,
     summary: Option<String>,

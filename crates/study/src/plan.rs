@@ -324,6 +324,19 @@ impl Plan {
         json!({ "folder": point.folder.to_string_lossy(), "values": point::by_key(&self.keys, &point.values) })
     }
 
+    /// A run's values with their types, as its row of the table has them. Lists and tables stay text, and so do names.
+    pub fn cells(&self, point: &Point) -> Map<String, Value> {
+        let typed = |(axis, text): (usize, &String)| match text.parse() {
+            _ if self.has_designs && axis == 0 => json!(text),
+            Ok(toml::Value::Float(number)) if number.is_finite() => json!(number),
+            Ok(value @ (toml::Value::Boolean(_) | toml::Value::Integer(_) | toml::Value::String(_))) => {
+                json!(value)
+            }
+            _ => json!(text),
+        };
+        self.keys.iter().cloned().zip(point.values.iter().enumerate().map(typed)).collect()
+    }
+
     pub fn path(&self, point: &Point) -> PathBuf {
         self.out.join(&point.folder)
     }

@@ -60,7 +60,7 @@ pub(super) fn plan(flags: &Flags, models: &[ModelKind]) -> Result<Plan, Failure>
             Some(Point::stored(source, &plan.keys, values, folder))
         });
         plan.points = Option::from_iter(points).unwrap_or_default();
-        if !plan.points.is_empty() && sweep.is_all_of(&plan.manifest(), &plan.points) {
+        if !plan.points.is_empty() && sweep.is_all_of(&plan) {
             return Ok(Plan { is_stored: true, ..plan });
         }
         plan.points.clear();

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use warpsim_store::{own, unless_absent};
 
+use super::plan::Plan;
 use super::point::{Point, RUNS};
 use super::status::Status;
 use crate::claim::{RELEASE, job_of_another_release};
@@ -44,7 +45,8 @@ impl StoredSweep {
     }
 
     /// Whether it is just the sweep that is planned. Its table, unless its user has moved that, must not be of an earlier command.
-    pub fn is_all_of(&self, planned: &Value, points: &[Point]) -> bool {
+    pub fn is_all_of(&self, plan: &Plan) -> bool {
+        let (planned, points) = (plan.manifest(), &plan.points);
         let row = |Point { folder, .. }: &Point| Row {
             folder: folder.clone(),
             status: Status::of(&self.out.join(folder)).word().into(),
@@ -52,7 +54,14 @@ impl StoredSweep {
         let is_of_points = |table: Vec<u8>| {
             csv::Reader::from_reader(&*table).deserialize::<Row>().flatten().eq(points.iter().map(row))
         };
-        ["varied", "seeds", "runs", "fidelity"].iter().all(|key| self.manifest[key] == planned[key])
+        // Its runs were found by their scenarios, so a value may be spelt in any way. A design's name is in no scenario.
+        let runs = |manifest: &Value| {
+            let name = |run: &Value| plan.has_designs.then(|| run["values"][&plan.keys[0]].clone());
+            let runs = manifest["runs"].as_array().into_iter().flatten();
+            Vec::from_iter(runs.map(|run| (run["folder"].clone(), name(run))))
+        };
+        ["varied", "seeds", "fidelity"].iter().all(|key| self.manifest[key] == planned[key])
+            && runs(&self.manifest) == runs(&planned)
             && unless_absent(own::read(&self.out.join(RESULT_TABLES[0])))
                 .is_ok_and(|table| table.is_none_or(is_of_points))
     }

@@ -101,12 +101,7 @@ impl Table {
 }
 
 fn row(plan: &Plan, point: &Point, status: &Status, metrics: Value) -> Row {
-    let is_name = |axis| plan.has_designs && axis == 0;
-    let typed = |(axis, text): (usize, &String)| match serde_json::from_str(text) {
-        Ok(value @ (Value::Bool(_) | Value::Number(_) | Value::String(_))) if !is_name(axis) => value,
-        _ => json!(text),
-    };
-    let mut row = Map::from_iter(plan.keys.iter().cloned().zip(point.values.iter().enumerate().map(typed)));
+    let mut row = plan.cells(point);
     row.insert("status".into(), json!(status.word()));
     row.extend(
         ranking::COLUMNS.iter().filter(|_| plan.merit.is_some()).map(|&name| (name.into(), Value::Null)),

@@ -88,7 +88,7 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
             found.iter().map(|it| it.cells(are_estimates)),
         ),
     };
-    let parts = [table("key", &keys, [false; 2]), table("figure", &changed, are_estimates), notes.join(" ")];
+    let parts = [table("key", &keys, None), table("figure", &changed, Some(are_estimates)), notes.join(" ")];
     console::print(parts.join("\n\n").trim_end());
     Ok(())
 }
@@ -118,17 +118,22 @@ fn differences([old, new]: [Map<String, Value>; 2]) -> Vec<Difference> {
 }
 
 impl Difference {
-    /// Numbers have as many digits as tell them apart.
-    fn cells(&self, are_estimates: [bool; 2]) -> [String; 4] {
+    /// A key's values are as in a scenario. A figure's, which may be estimates, have as many digits as tell them apart.
+    fn cells(&self, are_estimates: Option<[bool; 2]>) -> [String; 4] {
         let show = |value: &Value, digits| match value {
             Value::Null => "-".to_owned(),
             Value::String(text) => text.escape_debug().to_string().replace("\\\"", "\"").replace("\\'", "'"),
+            _ if are_estimates.is_none() => {
+                toml::Value::try_from(value).map_or(value.to_string(), |it| it.to_string())
+            }
             _ => value.as_f64().map_or(value.to_string(), |number| figures::show(&self.name, number, digits)),
         };
         let digits = (4..17).find(|&digits| show(&self.old, digits) != show(&self.new, digits)).unwrap_or(17);
         let [old, new] = [0, 1].map(|side| {
             let value = [&self.old, &self.new][side];
-            let is_estimated = are_estimates[side] && value.is_number() && !self.name.contains("inventory");
+            let is_estimated = are_estimates.is_some_and(|it| it[side])
+                && value.is_number()
+                && !self.name.contains("inventory");
             format!("{}{}", if is_estimated { "about " } else { "" }, show(value, digits))
         });
         let change = self.change.map_or(String::new(), |change| format!("{:+.1}%", 100.0 * change));

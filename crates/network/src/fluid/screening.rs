@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use warpsim_model::{Bytes, Invalid, Screening, Time, Warning};
 use warpsim_net_base::ids::PortId;
+use warpsim_net_design::congestion::Protocol;
 use warpsim_net_design::scenario::Queueing;
 use warpsim_net_design::switch::Buffer;
 use warpsim_net_figures::bottleneck::{ENOUGH_CREDIT, credit_rate};
@@ -41,7 +42,6 @@ const IGNORED: &[&str] = &[
     "output.records",
     "output.sample_every",
     "transport.backoff",
-    "transport.base_rtt",
     "transport.congestion_control",
     "transport.control_weight",
     "transport.entropies",
@@ -103,10 +103,16 @@ impl View<'_> {
         let of_routers = tables
             .chain(["router".to_owned()])
             .flat_map(|table| IGNORED_OF_ROUTERS.iter().map(move |key| format!("{table}.{key}")));
+        // A timeout is read only after an outage. Both it and a window may follow from the round trip.
+        let has_outage = self.outages().next().is_some();
+        let has_window = network.nic.as_ref().is_some_and(|nic| nic.protocol == Protocol::Uet);
+        let times =
+            [("transport.retransmit_after", has_outage), ("transport.base_rtt", has_outage || has_window)];
+        let unread = times.into_iter().filter(|&(_, is_read)| !is_read).map(|(key, _)| key);
         Ok(Screening {
             warnings: warnings.map(|(_, code, text)| Warning { code, text: text.to_owned() }).collect(),
             no_winner: is_dcqcn.then(|| DCQCN.to_owned()),
-            ignored: of_routers.chain(IGNORED.iter().map(|&key| key.to_owned())).collect(),
+            ignored: of_routers.chain(IGNORED.iter().copied().chain(unread).map(str::to_owned)).collect(),
         })
     }
 

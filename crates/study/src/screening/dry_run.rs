@@ -33,6 +33,7 @@ impl<'a> Forecast<'a> {
     fn json(&self, kind: &str) -> Value {
         let entry = |point: &&Point| {
             let mut entry = self.plan.entry(point);
+            entry["row"] = self.plan.cells(point).into();
             (entry["price"], entry["expected_core_s"]) = (json!(point.price), json!(point.core_s));
             entry
         };

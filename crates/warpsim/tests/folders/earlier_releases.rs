@@ -75,6 +75,12 @@ fn a_sweep_of_an_earlier_release_keeps_every_cell_of_its_tables() {
     assert!(desk.files("sweep/runs") == runs);
 }
 
+#[test]
+fn a_sweep_of_an_earlier_release_opens_however_its_values_are_spelt() {
+    look(&desk(), "sweep design.toml --vary traffic.0.load=0.20 --seeds 2", "sweep")
+        .ends_with(0, "Another release of warpsim made this sweep");
+}
+
 /// Of the search's runs, the fixture has only one.
 #[test]
 fn a_search_of_an_earlier_release_gives_its_stored_answer_and_stays_untouched() {

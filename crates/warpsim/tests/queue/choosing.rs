@@ -95,6 +95,14 @@ fn a_dry_run_lists_what_is_valid_fits_and_passes_and_writes_nothing() {
 }
 
 #[test]
+fn a_key_from_which_the_window_follows_can_be_searched() {
+    let (_, table) =
+        sweep(&workdir(), "--fidelity flow --set router.queue=1MiB --vary transport.base_rtt=200ns,10us", 0);
+    let steps = column(&table["rows"], &format!("estimate.{ITERATION}"));
+    assert!(steps[0].as_f64() > steps[1].as_f64(), "{steps:?}");
+}
+
+#[test]
 fn a_slip_in_a_search_is_refused_before_anything_runs() {
     let workdir = workdir();
     for (flags, words) in [
@@ -107,6 +115,7 @@ fn a_slip_in_a_search_is_refused_before_anything_runs() {
         ("--fidelity flow --refine 2 --refine-set traffic.mo.layers=1", "or by its name: moe"),
         ("--fidelity flow --refine 2 --refine-set links.bandwidth=1Tbps", "is varied"),
         ("--fidelity flow --vary transport.max_retries=8,9", "transport.max_retries can't be swept"),
+        ("--fidelity flow --vary transport.retransmit_after=70us,1ms", "retransmit_after can't be swept"),
         ("-- --fidelity flow", "give --fidelity to the sweep itself"),
     ] {
         let said = refusal(&workdir, &format!("{GRID} {flags}"));
@@ -235,7 +244,7 @@ fn a_diff_has_the_one_key_that_differs_and_the_figures_that_follow() {
     }
     let printed = |line| String::from_utf8(command(&workdir, line).output().unwrap().stdout).unwrap();
     let diff: Value = serde_json::from_str(&printed("diff a b --json")).unwrap();
-    assert_eq!(diff["keys"], json!([{ "name": "traffic.0.layers", "old": "2", "new": "1" }]));
+    assert_eq!(diff["keys"], json!([{ "name": "traffic.0.layers", "old": 2, "new": 1, "change": -0.5 }]));
     assert_eq!(diff["figures"][0]["name"], ITERATION);
     assert!((-0.6..-0.4).contains(&diff["figures"][0]["change"].as_f64().unwrap()));
     assert_eq!(printed("diff a a"), "No key differs.\n\nNo figure differs.\n");
