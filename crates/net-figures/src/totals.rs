@@ -247,7 +247,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             messages.last_delivery.record(message.delivered);
             messages.since_first.record(Time::MAX - message.created);
             let latency = message.delivered - message.created;
-            if recording.window.measures(message.created, message.delivered) {
+            if recording.window.contains(message.created) {
                 messages.latency.record(latency.0);
                 messages.measured_bytes += message.size.0;
             }
@@ -267,12 +267,12 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             records::record_message(&message, Time::MAX, network, output);
         }
         Observation::Answered { entry, asked, answered } => {
-            if recording.window.measures(asked, answered) {
+            if recording.window.contains(asked) {
                 totals.entries.at(entry).response_time.record((answered - asked).0);
             }
         }
         Observation::Waited { entry, distribution, since, until } => {
-            if recording.window.measures(since, until) {
+            if recording.window.contains(since) {
                 totals.patterns.at(entry).distributions.at(distribution).record((until - since).0);
             }
             if network.traffic[entry.index()].requests().is_some() {

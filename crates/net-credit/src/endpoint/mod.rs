@@ -191,7 +191,7 @@ impl<N: AnyNic> Endpoint<N> {
             hops: packet.hops,
             link: port.expect("a packet comes to a port").0.link,
             leg: packet.leg,
-            measured: network.recording.window.measures(progress.created, cx.now()),
+            measured: network.recording.window.contains(progress.created),
         }));
         if progress.seems_over { self.on_last_packet(id, network, cx) } else { Ok(()) }
     }

@@ -14,6 +14,9 @@ const MINOR_SHARE: f64 = 0.1;
 const LEAST_MESSAGES: f64 = 100.0;
 /// A stream has ended by its mean length, and so many times the spread of that: the time from its first decile to its mean.
 const SPREADS: f64 = 4.0;
+/// A change to a link delays the messages that are under way too. So the default window is open before it, for the warm-up's
+/// length divided by this.
+const LEADS_PER_WARM_UP: u64 = 10;
 
 /// How a run came by its window.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,8 +34,6 @@ pub enum Choice {
 pub struct Window {
     /// Its start; its end, or [`Time::MAX`] if it lasts to the last delivery; and then never.
     edges: [Time; 4],
-    /// What began at this time or later is measured if it is still under way at the start.
-    earliest: Time,
 }
 
 impl Window {
@@ -44,7 +45,7 @@ impl Window {
     }
 
     const fn between(from: Time, end: Time) -> Self {
-        Self { edges: [from, end, Time::MAX, Time::MAX], earliest: from }
+        Self { edges: [from, end, Time::MAX, Time::MAX] }
     }
 
     pub fn new(Between { from, to }: Between) -> Result<Self, Invalid> {
@@ -80,8 +81,7 @@ impl Window {
         !traffic.is_empty() && traffic.iter().all(|pattern| pattern.offered_load().is_some_and(is_steady))
     }
 
-    /// This steady window, made to hold all `changes` from the `start` of the streams to their last message. If it opens at
-    /// the first, it takes in the messages that are then under way, since that delays them too.
+    /// This steady window, made to hold all `changes` from the `start` of the streams to their last message.
     pub fn widened(self, start: Time, changes: &[Time], traffic: &[Box<dyn AnyPattern>]) -> (Self, Choice) {
         let ends = traffic.iter().filter_map(|pattern| pattern.offered_load()).map(
             |OfferedLoad { period, length, .. }| {
@@ -91,21 +91,17 @@ impl Window {
         );
         let end = ends.max().unwrap_or(start);
         let changes = changes.iter().copied().filter(|&change| change < end);
-        let (from, earliest) = match changes.clone().min() {
-            Some(first) if first <= self.from() => (first.max(start), start),
-            _ => (self.from(), self.from()),
-        };
+        let lead = Time(self.from().saturating_sub(start).0 / LEADS_PER_WARM_UP);
+        let from =
+            changes.clone().map(|change| change.saturating_sub(lead).max(start)).fold(self.from(), Time::min);
         let to = if changes.max() >= Some(self.end()) { Time::MAX } else { self.end() };
-        let is_same = [earliest, to] == [self.from(), self.end()];
-        (Self { earliest, ..Self::between(from, to) }, if is_same { Choice::Steady } else { Choice::Widened })
+        let is_same = [from, to] == [self.from(), self.end()];
+        (Self::between(from, to), if is_same { Choice::Steady } else { Choice::Widened })
     }
 
     /// The part of it that has passed, if the run was `stopped` before its end.
     pub fn so_far(self, stopped: Option<Time>) -> Self {
-        stopped.map_or(self, |stopped| Self {
-            earliest: self.earliest,
-            ..Self::between(self.from(), stopped.clamp(self.from(), self.end()))
-        })
+        stopped.map_or(self, |stopped| Self::between(self.from(), stopped.clamp(self.from(), self.end())))
     }
 
     #[inline(always)]
@@ -124,29 +120,14 @@ impl Window {
         (self.end() != Time::MAX).then_some(self.end())
     }
 
+    /// A latency or a wait is measured if the window contains its beginning.
     #[inline]
     pub fn contains(self, time: Time) -> bool {
         self.from() <= time && time < self.end()
     }
 
-    /// Whether a message or a wait that `began` then can be [measured](Self::measures).
-    #[inline]
-    pub fn admits(self, began: Time) -> bool {
-        self.earliest <= began && began < self.end()
-    }
-
-    /// Whether the latency of what `began` and `ended` then is measured. Nothing is that ended before the window opened, so
-    /// a run is the same until then wherever that is.
-    #[inline]
-    pub fn measures(self, began: Time, ended: Time) -> bool {
-        self.admits(began) && self.from() <= ended
-    }
-
     /// The first time that is an edge of one window and not the same edge of the other, or [`Time::MAX`].
     pub fn first_difference(self, other: Self) -> Time {
-        if self.earliest != other.earliest {
-            return self.from().min(other.from());
-        }
         let edges = self.edges.into_iter().zip(other.edges).find(|(own, other)| own != other);
         edges.map_or(Time::MAX, |(own, other)| own.min(other))
     }

@@ -217,7 +217,7 @@ impl HostState {
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
-        if network.recording.window.measures(created, cx.now()) {
+        if network.recording.window.contains(created) {
             self.mean_latency.add(cx.now() - created);
             self.worst_latency = self.worst_latency.max(cx.now() - created);
         }

@@ -75,7 +75,7 @@ impl Member {
             hops: (2 * depth + 1).try_into().unwrap_or(u16::MAX),
             link: network.placement.attachment(me, piece.port.0 as u8, &*network.topology).2,
             leg: Leg::Direct,
-            measured: network.recording.window.measures(self.created, cx.now()),
+            measured: network.recording.window.contains(self.created),
         }));
         Ok(self.unanswered.is_empty() && self.has_sent_all(network))
     }

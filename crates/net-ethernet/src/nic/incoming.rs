@@ -22,9 +22,9 @@ use super::terms_cache::TermsCache;
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Incoming {
-    /// A copy of the part that was last [looked up](Self::look_up), which it still has, and whether that is measured.
+    /// A copy of the part that was last [looked up](Self::look_up), which it still has, and when its message was created.
+    pub created: Time,
     recent: Span,
-    pub is_measured: bool,
     /// Whether a timer is set for the acknowledgement that it holds.
     pub has_timer: bool,
     has_begun: bool,
@@ -41,7 +41,8 @@ pub struct Incoming {
     lane: Option<Lane>,
     has_waypoints: bool,
     /// Once it has needed them: its profile, and for how long an acknowledgement may be held.
-    terms: Option<(ProfileId, Time)>,
+    profile: Option<ProfileId>,
+    longest_hold: Time,
     /// The sequence numbers of its first packet here and at its sender.
     first: u32,
     since: u32,
@@ -74,8 +75,7 @@ impl Expectation {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Expected {
     pub manifest: Manifest,
-    /// Whether its message was created in the measuring window, and whether the receiver keeps track of that apart.
-    pub is_measured: bool,
+    /// Whether the receiver keeps track of its message apart.
     pub is_tracked: bool,
     /// All of it, unless its sender has given it up.
     pub has_come: bool,
@@ -84,14 +84,8 @@ pub struct Expected {
 impl Expected {
     /// The first part of a connection, from its `first` sequence number on.
     #[inline(always)]
-    pub fn queued(
-        manifest: Manifest,
-        (first, packets): (u32, u32),
-        is_tracked: bool,
-        network: &Network,
-    ) -> Queued<Self> {
-        let is_measured = network.recording.window.admits(manifest.created);
-        let notes = Self { manifest, is_measured, is_tracked, has_come: false };
+    pub fn queued(manifest: Manifest, (first, packets): (u32, u32), is_tracked: bool) -> Queued<Self> {
+        let notes = Self { manifest, is_tracked, has_come: false };
         Queued { span: Span { first, start: 0, packets }, notes }
     }
 }
@@ -140,7 +134,7 @@ impl Incoming {
     pub fn new(source: EndpointId, lane: Option<Lane>, part: Queued<Expected>) -> Self {
         Self {
             recent: part.span,
-            is_measured: part.notes.is_measured,
+            created: part.notes.manifest.created,
             source,
             first: part.span.first,
             since: part.span.first,
@@ -151,7 +145,8 @@ impl Incoming {
             has_begun: false,
             has_waypoints: false,
             held: HeldAck::default(),
-            terms: None,
+            profile: None,
+            longest_hold: Time::ZERO,
             has_timer: false,
             has_noted_gap: false,
             parts: PartQueue::new(part),
@@ -173,7 +168,7 @@ impl Incoming {
         self.recent.number_of(sequence).or_else(|| {
             std::hint::cold_path();
             let part = self.parts.with_sequence(sequence);
-            (self.recent, self.is_measured) = (part.span, part.notes.is_measured);
+            (self.recent, self.created) = (part.span, part.notes.manifest.created);
             self.recent.number_of(sequence)
         })
     }
@@ -189,7 +184,7 @@ impl Incoming {
     pub fn drop_oldest(&mut self) -> bool {
         let has_more = self.parts.pop();
         if self.recent.first < self.parts.oldest.span.first {
-            (self.recent, self.is_measured) = (self.parts.oldest.span, self.parts.oldest.notes.is_measured);
+            (self.recent, self.created) = (self.parts.oldest.span, self.parts.oldest.notes.manifest.created);
         }
         has_more
     }
@@ -197,20 +192,22 @@ impl Incoming {
     /// Its profile at the endpoint `me`, and for how long an acknowledgement may be held.
     #[inline(always)]
     pub fn terms(&mut self, me: EndpointId, known: &mut TermsCache, network: &Network) -> (ProfileId, Time) {
-        *self.terms.get_or_insert_with(|| {
+        let profile = *self.profile.get_or_insert_with(|| {
             // It must not hold an acknowledgement past its sender's timeout, which is shortest without detours.
             let way = Way { has_waypoints: self.has_waypoints, ..Way::default() };
             let terms = known.get(([self.source, me], me), None, way, network);
             // The other half of what the timeout leaves is for queues.
-            (terms.profile, Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2))
-        })
+            self.longest_hold = Time(terms.timeout.saturating_sub(terms.slowest_round_trip).0 / 2);
+            terms.profile
+        });
+        (profile, self.longest_hold)
     }
 
     /// Takes the profile that its sender will, from the first `frame` that has come by way of a waypoint.
     #[inline]
     pub fn follow_waypoints(&mut self, frame: &Frame) {
         if frame.has_waypoint() && !std::mem::replace(&mut self.has_waypoints, true) {
-            self.terms = None;
+            self.profile = None;
         }
     }
 

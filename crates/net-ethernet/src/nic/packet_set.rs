@@ -65,9 +65,10 @@ impl PacketSet {
         (start..end).step_by(WORD as usize).all(|at| self.map(at).trailing_ones() >= WORD.min(end - at))
     }
 
-    /// The packets from `start` on that have overtaken a missing one.
-    pub fn early_from(&self, start: u32) -> impl Iterator<Item = u32> {
-        (start.max(self.cumulative)..self.end).filter(|&packet| self.contains(packet))
+    /// A bit for each of the 64 packets from `start` on that has not arrived.
+    #[inline(always)]
+    pub fn missing(&self, start: u32) -> u64 {
+        !self.map(start) & u64::MAX.unbounded_shl(self.cumulative.saturating_sub(start))
     }
 
     /// A bit for each of the 64 packets from `start` on that has arrived, but for those before the first gap.
@@ -181,6 +182,8 @@ mod tests {
         let start = (received.cumulative + random.below(200) as u32).saturating_sub(70);
         let early = set.range(start..start + 64).filter(|&&at| at > received.cumulative);
         assert_eq!(received.map(start), early.map(|at| 1 << (at - start)).sum::<u64>());
+        let missing = (start..start + 64).filter(|at| !set.contains(at));
+        assert_eq!(received.missing(start), missing.map(|at| 1 << (at - start)).sum::<u64>());
         for length in [1, 3, 70] {
             let mut packets = start..start + length;
             assert_eq!(received.contains_all(packets.clone()), packets.all(|at| set.contains(&at)));

@@ -111,7 +111,7 @@ impl Receiver {
             self.tracked.insert((source, manifest.first), all);
         }
         for part in parts {
-            let queued = Expected::queued(manifest, (part.first, part.packets), is_tracked, network);
+            let queued = Expected::queued(manifest, (part.first, part.packets), is_tracked);
             if let Some((_, connection)) = self.connections.join(key_of(source, part)) {
                 let start = connection.parts.newest().span.end();
                 connection.parts.push(Queued { span: Span { start, ..queued.span }, ..queued });
@@ -134,7 +134,7 @@ impl Receiver {
     #[inline(never)]
     fn plant(&mut self, (serial, source): (u32, EndpointId), manifest: Manifest, network: &Network) {
         let part = parts(manifest, network).next().expect("a message has a part");
-        let queued = Expected::queued(manifest, (part.first, part.packets), false, network);
+        let queued = Expected::queued(manifest, (part.first, part.packets), false);
         self.connections.add(serial, key_of(source, part), || Incoming::new(source, part.lane, queued));
     }
 

@@ -89,7 +89,7 @@ impl<L: LinkLayer> Endpoint<L> {
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
-        let part = Expected::queued(manifest, (manifest.first, 1), false, network);
+        let part = Expected::queued(manifest, (manifest.first, 1), false);
         let connection = &mut Incoming::new(frame.source(), None, part);
         let (_, answer) = connection.receive((frame, Kind::Data), 0, cx.now(), network);
         count_delivered((frame, connection), (&self.sender, &mut self.host), counter, network, cx);
@@ -192,7 +192,7 @@ fn count_delivered<L: LinkLayer>(
         hops: frame.hops(),
         link: sender.ports[frame.input.index()].link,
         leg: frame.leg(),
-        measured: connection.is_measured && network.recording.window.from() <= cx.now(),
+        measured: network.recording.window.contains(connection.created),
     };
     counter.count_delivered(delivery, network, cx);
 }

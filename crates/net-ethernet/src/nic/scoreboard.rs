@@ -24,6 +24,8 @@ pub struct Scoreboard {
     arrived: PacketSet,
     /// No packet before this one is outstanding for the first time.
     oldest_new: u32,
+    /// The size of the packets in `arrived` that have overtaken a missing one.
+    early_bytes: u32,
     /// Once it has lost a packet.
     losses: Option<Box<Losses>>,
 }
@@ -222,16 +224,16 @@ impl Scoreboard {
         const UNSENT: &str = "a packet is acknowledged that has not been sent";
         let (cumulative, round_trip) = (ack.cumulative(packet), self.round_trip(ack, packet, now));
         ensure!(cumulative <= progress.unsent, "{UNSENT}");
-        self.arrived.insert_before(cumulative);
-        if ack.map() != 0 {
-            ensure!(ack.map_start(packet) + ack.map().ilog2() < progress.unsent, "{UNSENT}");
-            self.arrived.insert_map(ack.map_start(packet), ack.map());
-        }
+        let (start, map) = (ack.map_start(packet), ack.map());
+        ensure!(map == 0 || start + map.ilog2() < progress.unsent, "{UNSENT}");
+        let acknowledged = self.note_arrivals(cumulative, (start, map), queue);
         progress.unacknowledged = self.arrived.cumulative;
         if progress.next < progress.unsent {
-            self.withdraw_losses(ack.map_start(packet), progress, queue);
+            self.withdraw_losses(start, progress, queue);
         }
-        let bytes = serial_difference(ack.running_total(), progress.arrived_bytes as u32).max(0) as u64;
+        // The receiver's count can tell of packets that no map has named yet. But what is acknowledged is never in flight.
+        let counted = serial_difference(ack.running_total(), progress.arrived_bytes as u32).max(0) as u64;
+        let bytes = counted.max(acknowledged.saturating_sub(progress.arrived_bytes));
         progress.arrived_bytes += bytes;
         ensure!(
             progress.arrived_bytes <= progress.sent_bytes
@@ -241,11 +243,33 @@ impl Scoreboard {
         Ok(Feedback { bytes, round_trip })
     }
 
-    /// The size of all the packets before one, and of the later ones that are known to have arrived.
-    pub fn bytes_with_all_before(&self, end: u32, queue: &SendQueue) -> u64 {
-        let end = end.max(self.arrived.cumulative);
-        let size = |packet| u64::from(queue.short_bytes(packet).unwrap_or(queue.full_bytes()));
-        queue.bytes_before(end) + self.arrived.early_from(end).map(size).sum::<u64>()
+    /// Adds the packets before the `cumulative` one, and those of a `map` that begins at `start`. Returns the size of all that it has.
+    #[inline(always)]
+    fn note_arrivals(&mut self, cumulative: u32, (start, map): (u32, u64), queue: &SendQueue) -> u64 {
+        if self.arrived.has_gaps() || map != 0 {
+            return self.note_arrivals_out_of_order(cumulative, (start, map), queue);
+        }
+        self.arrived.insert_before(cumulative);
+        queue.bytes_before(self.arrived.cumulative)
+    }
+
+    #[inline]
+    fn note_arrivals_out_of_order(
+        &mut self,
+        cumulative: u32,
+        (start, map): (u32, u64),
+        queue: &SendQueue,
+    ) -> u64 {
+        let mut bytes = queue.bytes_before(self.arrived.cumulative) + u64::from(self.early_bytes);
+        for first in (self.arrived.cumulative..cumulative).step_by(u64::BITS as usize) {
+            let covered = !u64::MAX.unbounded_shl(cumulative - first);
+            bytes += queue.bytes_in_map(first, covered & self.arrived.missing(first));
+        }
+        self.arrived.insert_before(cumulative);
+        bytes += queue.bytes_in_map(start, map & self.arrived.missing(start));
+        self.arrived.insert_map(start, map);
+        self.early_bytes = (bytes - queue.bytes_before(self.arrived.cumulative)) as u32;
+        bytes
     }
 
     /// Packets that have arrived after all need not be sent again. They are the first, or in the map from `map_start` on.

@@ -139,6 +139,19 @@ impl SendQueue {
         is_short.then_some(part.notes.last.into())
     }
 
+    /// The size of a packet for each bit of a `map` that begins at `start`. It holds them all.
+    #[inline]
+    pub fn bytes_in_map(&self, start: u32, mut map: u64) -> u64 {
+        let mut bytes = u64::from(map.count_ones() * self.full_bytes());
+        while map != 0 {
+            let Queued { span, notes } = self.parts.with_number(start + map.trailing_zeros());
+            let last = span.end() - 1 - start;
+            bytes -= (map.unbounded_shr(last) & 1) * u64::from(self.full_bytes - notes.last);
+            map &= (u64::MAX << 1).unbounded_shl(last);
+        }
+        bytes
+    }
+
     /// One past the last packet of the part that has a `packet`.
     pub fn end_of_part(&self, packet: u32) -> u32 {
         self.parts.with_number(packet).span.end()

@@ -101,7 +101,7 @@ impl Endpoint {
             connection.receive_expected(found.packets.packets, held, design);
             let packets = (0..taken).filter_map(read).filter(|(_, frame)| frame.kind() == Kind::Data);
             host.bytes_received += u64::from(found.packets.packets) * u64::from(network.transport.mtu);
-            let is_measured = connection.is_measured && network.recording.window.from() <= start;
+            let is_measured = network.recording.window.contains(connection.created);
             let latencies = packets.map(|(time, frame)| time - frame.sent());
             counter.count_delivered_many((found.packets, found.least), is_measured.then_some(latencies), cx);
         }

@@ -170,3 +170,21 @@ fn selective_roce_takes_no_gap_for_a_loss_if_it_sprays() {
     assert!(outcome.delivered_everything());
     assert_eq!(outcome.count("packets/retransmitted"), 0);
 }
+
+/// The acknowledgement for a message that its receiver has forgotten overtakes one that names a packet of the next message.
+#[test]
+fn an_overtaken_acknowledgement_leaves_no_bytes_in_flight() {
+    let study = Study::whole(
+        "topology = { kind = 'clos', children = [8, 4], parents = [1, 2] }
+        router = { kind = 'ethernet', delay = '300ns', queue = '32KiB' }
+        routing.kind = 'spray'
+        transport = { kind = 'uet', congestion_control = 'dctcp' }
+        traffic = [{ kind = 'permutation', size = '16KiB', messages = 200, load = 0.9 }]
+        links.bandwidth = '100Gbps'
+        links.latency = { endpoint = '100ns', global = '1us' }
+        links.slow = [{ router = 4, factor = 0.02 }]",
+    );
+    for seed in 0..6 {
+        assert!(study.with(&format!("seed = {seed}")).run().delivered_everything(), "{seed}");
+    }
+}

@@ -201,13 +201,14 @@ fn the_endpoints_latencies_are_those_of_the_window_too() {
 }
 
 #[test]
-fn a_window_that_opens_at_a_fault_has_the_messages_that_were_under_way() {
+fn a_window_that_is_widened_for_a_fault_opens_before_it_and_measures_what_is_created_inside() {
     let outcome = with_an_outage(100).with("output.records = ['messages']").run();
     let [from, to] = window(&outcome);
     let rows = outcome.rows("messages", ["created_ps", "delivered_ps"]);
-    let measured =
-        Vec::from_iter(rows.iter().filter(|[created, delivered]| from <= *delivered && *created < to));
-    assert!(from == 100_000_000 && measured.iter().any(|[created, _]| *created < from));
+    let mut under_way =
+        rows.iter().filter(|&&[created, delivered]| (created..delivered).contains(&100_000_000));
+    assert!(under_way.clone().count() > 0 && under_way.all(|[created, _]| from <= *created));
+    let measured = Vec::from_iter(rows.iter().filter(|[created, _]| (from..to).contains(created)));
     let sum: u64 = measured.iter().map(|[created, delivered]| delivered - created).sum();
     assert_near(outcome.real("message_latency_ps/mean"), sum as f64 / measured.len() as f64, 1e-6);
 }

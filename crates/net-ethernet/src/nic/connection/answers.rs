@@ -35,13 +35,8 @@ impl Connection {
     #[cold]
     #[inline(never)]
     fn on_ack_of_part(&mut self, mut ack: Frame, packet: u32, nic: NicContext) -> Result<(), Impossible> {
-        let end = self.queue.end_of_part(packet);
-        // Any acknowledgement counts the bytes of all that it leaves acknowledged, or those would stay in flight for ever.
-        let bytes = match &self.recovery {
-            Recovery::Selective(board) => board.bytes_with_all_before(end, &self.queue),
-            Recovery::GoBackN(_) => self.queue.bytes_before(end),
-        };
-        ack.set_acknowledged(packet, end, bytes as u32);
+        // Its receiver has forgotten the count of bytes.
+        ack.set_acknowledged(packet, self.queue.end_of_part(packet), self.progress.arrived_bytes as u32);
         self.on_ack(&ack, packet, nic)
     }
 

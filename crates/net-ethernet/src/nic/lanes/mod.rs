@@ -203,10 +203,9 @@ impl Lanes {
             state.countdown[place] = packets_until_ack(expectation.unacknowledged, design);
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
                 (Some(handle), expectation, target(connection.peer(), None));
-            bank.measured |= u64::from(connection.is_measured && window.from() <= now) << own;
+            bank.measured |= u64::from(window.contains(connection.created)) << own;
             bank.templates[own] =
                 Template::new([connection.peer(), sender.id], group.classes[nth].unwrap_or(0));
-            until = if now < window.from() { until.min(window.from()) } else { until };
         }
         (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
         (state.control_run[place], chunk.until[place]) = (port.control_run as i32, clock.read(until).max(1));
