@@ -202,6 +202,13 @@ impl<M: Model> Context<'_, M> {
         self.effects.is_interrupted
     }
 
+    /// Whether this is the sequential run. A handler that has a shortcut of its own then takes the long way, to the same state.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn is_reference(&self) -> bool {
+        self.effects.is_reference
+    }
+
     /// What a [hop](crate::FastPaths::hop) is given.
     #[inline(always)]
     pub fn wires(&mut self) -> Wires<'_, M> {

@@ -114,6 +114,8 @@ extern crate self as warpsim_model;
 
 mod change;
 mod context;
+#[doc(hidden)]
+pub mod coverage;
 mod credits;
 mod design;
 mod event;

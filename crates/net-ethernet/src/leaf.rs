@@ -64,6 +64,7 @@ impl Leaf {
             payoff: Payoff::new(insists),
             is_plain: insists && lp.0.count_ones() % 2 == 1,
         };
+        warpsim_model::note_fast_path!("leaf groups");
         Some(Box::new(Self { downlinks: Downlinks::new(nics, now), lanes: Lanes::new(nics, now), shared }))
     }
 

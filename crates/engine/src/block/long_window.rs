@@ -183,6 +183,9 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub(super) fn take_verdict(&mut self, verdict: Verdict) {
         let Some(own) = self.block.tentative.take() else { return };
+        if verdict == Verdict::Keep && own.processed > 0 {
+            warpsim_model::note_fast_path!("long windows");
+        }
         match (own.saved, verdict) {
             (Saved::Copy { .. }, Verdict::Keep) => self.worker.ledger.merge(own.ledger),
             (Saved::Copy { states, starts, pending }, Verdict::Undo) => {

@@ -126,6 +126,8 @@ impl<'m, M: Model> Sequential<'m, M> {
         silence_model_panics();
         let layout = model.layout();
         let lps = count_lps(&layout);
+        let mut effects = Effects::new(lps);
+        effects.is_reference = true;
         Self {
             model,
             lps: Vec::with_capacity(lps as usize),
@@ -137,7 +139,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             last_real_event: Time::ZERO,
             paused_at: Time::ZERO,
             is_crowded: false,
-            effects: Effects::new(lps),
+            effects,
             ledger: Ledger::default(),
         }
     }

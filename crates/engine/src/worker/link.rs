@@ -193,6 +193,7 @@ impl<M: Model> Inbound<'_, M> {
         let (routes, to, base) = (&self.plan.routes, parcel.label.to, parcel.label.base);
         let task = routes.exists(to).then(|| routes.task_of(to)).filter(|&task| task != self.link_task);
         let task = task.ok_or(Malformed::Route(Key::at(base)))?;
+        warpsim_model::note_fast_path!("parcels");
         self.output.has_mail = true;
         if routes.is_link(task) {
             self.output.mail.to(task, routes).parcels.extend_from_slice(parcel.whole);

@@ -21,6 +21,8 @@ pub struct Effects<M: Model> {
     pub observations: Vec<M::Observation>,
     /// Whether observations are kept, besides being tallied at once.
     pub keeps_observations: bool,
+    /// Whether they are those of the sequential run, to which all others are held.
+    pub is_reference: bool,
     /// It takes no sends unless the engine opens it.
     pub quantum: Quantum<M::Event>,
     pub(crate) lps: u32,
@@ -38,6 +40,7 @@ impl<M: Model> Effects<M> {
             is_interrupted: false,
             observations,
             keeps_observations: false,
+            is_reference: false,
             quantum: Quantum::default(),
             lps,
         }

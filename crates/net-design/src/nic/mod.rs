@@ -314,6 +314,24 @@ impl NicDesign {
         listed.or(self.timeout).unwrap_or_else(|| self.shortest_default_timeout())
     }
 
+    /// Whether a receiver that has had so many `unacknowledged` bytes acknowledges them, though nothing else calls for that.
+    #[inline(always)]
+    pub fn draws_ack(&self, unacknowledged: u32) -> bool {
+        unacknowledged >= self.ack_every
+    }
+
+    /// How many more full packets it takes until it [does](Self::draws_ack).
+    #[inline(always)]
+    pub fn packets_until_ack(&self, unacknowledged: u32) -> u32 {
+        self.ack_every.saturating_sub(unacknowledged).div_ceil(self.full_bytes).max(1)
+    }
+
+    /// After so many control packets in a row it is the turn of data, if any `flows` wait for the link.
+    #[inline(always)]
+    pub fn longest_control_run(&self, flows: u32) -> u32 {
+        if flows > 0 { self.control_weight } else { u32::MAX }
+    }
+
     /// Whether senders ask for a missing acknowledgement before their timeout. `uet` sends few, and among credit routers that is long.
     pub fn reminds(&self) -> bool {
         self.protocol == Protocol::Uet && self.is_selective && self.queue_times.is_none()

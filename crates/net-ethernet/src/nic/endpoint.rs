@@ -210,7 +210,7 @@ impl<L: LinkLayer> Endpoint<L> {
         network: &Network,
         cx: &mut Context<L>,
     ) -> Result<bool, Impossible> {
-        if !self.sender.end_lone_packet(answer, network, cx) {
+        if !self.sender.end_lone_packet(answer, network, cx)? {
             self.sender.sprout(answer.source(), network);
             return Ok(false);
         }

@@ -360,7 +360,7 @@ impl Incoming {
         is_due
             || reception != Reception::New
             || frame.has(Flag::Marked)
-            || self.unacknowledged >= design.ack_every
+            || design.draws_ack(self.unacknowledged)
     }
 }
 

@@ -2,9 +2,12 @@
 //! incident, and leave nothing worth keeping. So such a connection stays a [seed](super::table) from first to last.
 //!
 //! Anything else makes it sprout, as it would be by then: a second message, a trim, a detour, a congestion control that has
-//! something to remember, or a long silence. A run that records messages has no lone packets, so tests compare the two.
+//! something to remember, or a long silence.
+//!
+//! The reference keeps the same seeds, since its checkpoints must be those of any other run. But it takes neither of their
+//! steps: it makes the whole connection for each. A run that records messages has no such seeds at all, so tests compare that too.
 
-use warpsim_model::Time;
+use warpsim_model::{Impossible, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
 use warpsim_net_design::wire::frame::Frame;
@@ -28,7 +31,10 @@ impl<L: LinkLayer> Sender<L> {
         let (nic, port) = (self.nic(network, cx), &mut self.ports[plane]);
         let seed = self.connections.seed_at((peer, place)).filter(|seed| seed.is_lone(nic.design));
         let Some(seed) = seed.filter(|_| port.free_at <= nic.now) else { return false };
-        let frame = seed.send(peer, network.transport.header, &mut self.random, nic);
+        let frame = match cx.is_reference() {
+            true => seed.send_by_connection((peer, plane), &mut self.random, &mut self.terms, nic, network),
+            false => seed.send(peer, network.transport.header, &mut self.random, nic),
+        };
         self.link.send_data((plane, port), &frame, network, cx);
         cx.observe(Observation::Sent { time: nic.now, retry: false });
         if !std::mem::replace(&mut self.reviews_lone_packets, true) {
@@ -39,16 +45,26 @@ impl<L: LinkLayer> Sender<L> {
 
     /// Takes the `answer` to a lone packet, if that leaves nothing of its connection. Says whether it has.
     #[inline(always)]
-    pub(super) fn end_lone_packet(&mut self, answer: &Frame, network: &Network, cx: &mut Context<L>) -> bool {
+    pub(super) fn end_lone_packet(
+        &mut self,
+        answer: &Frame,
+        network: &Network,
+        cx: &mut Context<L>,
+    ) -> Result<bool, Impossible> {
         let (nic, peer) = (self.nic(network, cx), answer.source());
-        let has_ended = self
-            .connections
-            .seed(peer)
-            .is_some_and(|seed| seed.is_ended_by(answer, &mut self.terms, nic, network));
+        let Some(seed) =
+            self.connections.seed(peer).filter(|seed| seed.is_plainly_answered(answer, nic, network))
+        else {
+            return Ok(false);
+        };
+        let has_ended = match cx.is_reference() {
+            true => seed.is_connection_ended_by(answer, &mut self.terms, nic, network)?,
+            false => seed.is_ended_by(answer, &mut self.terms, nic, network),
+        };
         if has_ended {
             self.connections.forget(peer, &mut self.timers, nic.now);
         }
-        has_ended
+        Ok(has_ended)
     }
 
     /// Makes those sprout that are over halfway to their first timer, so that each has its own in time.

@@ -63,8 +63,7 @@ impl<L: LinkLayer> Sender<L> {
     ) {
         let port = &self.ports[plane.index()];
         // Data that is booked ahead could not be paused, so under PFC it waits for all control packets.
-        if port.control_run >= network.nic().control_weight
-            && self.ready.flows > 0
+        if port.control_run >= network.nic().longest_control_run(self.ready.flows)
             && port.control_backlog(cx.now()) > Time::ZERO
             && !network.nic().is_lossless
         {

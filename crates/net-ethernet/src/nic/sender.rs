@@ -110,12 +110,10 @@ impl<L: LinkLayer> Sender<L> {
 
     pub fn read_connections(&self, peer: EndpointId, now: Time, network: &Network) -> Vec<ConnectionReading> {
         let nic = NicContext { design: network.nic(), me: self.id, now, waiting_flows: 0 };
-        let waiting = self.connections.seeds().filter(|&(other, _)| other == peer).map(|(_, seed)| {
-            let terms = seed.terms((self.id, peer), None, &mut TermsCache::default(), network);
-            let mut connection = Connection::new(peer, seed, &terms, network);
-            connection.catch_up_with(seed, self.id, network);
-            connection.read(nic)
-        });
+        let waiting =
+            self.connections.seeds().filter(|&(other, _)| other == peer).map(|(_, seed)| {
+                seed.connection((self.id, peer), &mut TermsCache::default(), network).read(nic)
+            });
         let busy = self.connections.iter().filter(|it| it.destination == peer);
         busy.map(|it| it.read(nic)).chain(waiting).collect()
     }

@@ -62,7 +62,8 @@ impl Endpoint {
         let is_receiving = !receiver.connections.is_empty();
         let incoming = receiver.connections.recent().and_then(|it| Some((it.expectation()?, it)));
         let outgoing = sender.ready.front_of_only_queue().and_then(|handle| sender.connections.get(handle));
-        let outgoing = outgoing.filter(|connection| connection.is_steady(through, network));
+        let outgoing =
+            outgoing.filter(|it| it.steady_until(network) > Some(through) && it.is_amid_oldest_part());
         let is_idle = flows == 0 && sender.wake_at == Time::MAX;
         let is_steady = incoming.is_some() == is_receiving && (outgoing.is_some() || is_idle && is_receiving);
         if !is_steady || port.paused != 0 || port.fragile {
@@ -134,7 +135,7 @@ fn survey(
             found.data |= 1 << found.frames;
             (found.least, unacknowledged) =
                 (found.least.min(latency), unacknowledged + nic.design.full_bytes);
-            if unacknowledged >= nic.design.ack_every {
+            if nic.design.draws_ack(unacknowledged) {
                 (found.stops, unacknowledged) = (found.stops | 1 << found.frames, 0);
             }
         } else if frame.is_plain_ack_for(nic.me) {
@@ -189,7 +190,7 @@ fn send(
                 break;
             }
             link.allowed = connection.routine_packets();
-        } else if port.control_run >= nic.design.control_weight && outgoing.is_some() {
+        } else if port.control_run >= nic.design.longest_control_run(nic.waiting_flows) {
             break;
         } else {
             let (start, bytes) = (port.free_at.max(now), expected.bytes_through(frame.sequence, full.bytes));
@@ -201,6 +202,7 @@ fn send(
         stops &= stops - 1;
     }
     if let Some(connection) = outgoing.filter(|_| link.sent > 0) {
+        warpsim_model::note_fast_path!("steady stretches");
         port.note_data(full.bytes, connection.class);
     }
     port.bytes_sent += u64::from(link.sent) * u64::from(full.bytes) + acks * u64::from(ack.bytes);

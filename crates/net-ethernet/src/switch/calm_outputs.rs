@@ -178,6 +178,7 @@ impl Switch {
             if taken[1] < control.len() {
                 return Some(taken);
             }
+            warpsim_model::note_fast_path!("calm outputs");
             pass.finish(bit, (link.port, queues), data.is_empty());
         }
         None

@@ -39,6 +39,7 @@ pub fn check(scenario: &Scenario, run: &Run) {
     utilisations(run, network);
     accepted_load(scenario, run, network);
     message_records(run, network);
+    check_window(run);
     if let Some(events) = run.table("events") {
         law!(events.rows as u64, ==, count(&result, "events/real") + count(&result, "events/maintenance"));
     }
@@ -246,4 +247,18 @@ fn message_records(run: &Run, network: &Value) {
     }
     law!(bytes_of_whole_messages, <=, count(network, "bytes_delivered"));
     law!(count(network, "bytes_delivered"), <=, messages.sum("bytes"));
+}
+
+/// The messages that are measured are those that were created in the window which the result states.
+pub fn check_window(run: &Run) {
+    let Some((messages, result)) = run.table("messages").zip(run.json("result.json")) else { return };
+    let (network, [created, latency]) =
+        (&result["network"], ["created_ps", "latency_ps"].map(|name| messages.column(name)));
+    let [from, to] = ["from", "to"].map(|edge| count(&network["measuring_window_ps"], edge) as f64);
+    // A window with no end of its own is said to end with the last delivery.
+    let to = if network["completion_time_ps"] == to { f64::INFINITY } else { to };
+    let measured = (0..messages.rows).filter(|&row| (from..to).contains(&created[row].unwrap()));
+    let measured = Vec::from_iter(measured.filter_map(|row| latency[row]));
+    let mean = measured.iter().sum::<f64>() / measured.len().max(1) as f64;
+    law!((network["message_latency_ps"]["mean"].as_f64().unwrap_or(0.0) - mean).abs(), <=, 1e-9 * mean + 0.5);
 }

@@ -1,7 +1,11 @@
 //! Random ways to run a scenario. Each must leave the very files that the sequential run does.
 
+use serde_json::json;
+
 use crate::dice::Dice;
 use crate::trial::{Run, Trial};
+
+pub const LONE_PACKETS: &str = "lone packets";
 
 /// Returns whether it has checked the handlers too.
 pub fn compare(trial: &Trial, reference: &Run) -> bool {
@@ -18,7 +22,9 @@ pub fn compare(trial: &Trial, reference: &Run) -> bool {
     if flags.contains("--hosts") && trial.reference_events("sequential") > Some(1 << 20) {
         flags = flags.replace("--optimism 100ns", "--optimism unbounded");
     }
-    assert_same_files(&trial.run("parallel", &flags), reference);
+    let run = trial.run("parallel", &flags);
+    assert_same_files(&run, reference);
+    compare_without_lone_packets(trial, &run);
     if dice.chance(0.1) {
         let verified = trial.verify("parallel");
         assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
@@ -32,6 +38,18 @@ pub fn compare(trial: &Trial, reference: &Run) -> bool {
         assert_same_files(&trial.run("checked", "--check-handlers"), reference);
     }
     is_checked
+}
+
+/// Even the reference keeps a lone packet's connection as a seed. A run that records its messages does not.
+pub fn compare_without_lone_packets(trial: &Trial, run: &Run) {
+    let Some(result) = run.json("result.json").filter(|_| run.fast_paths.contains(LONE_PACKETS)) else {
+        return;
+    };
+    let mut keys = trial.scenario.keys.clone();
+    keys["output"]["records"] = json!(["messages"]);
+    trial.write_variant("recorded", &keys);
+    let recorded = trial.run_reference("recorded").json("result.json").unwrap();
+    assert_eq!(result["network"], recorded["network"], "lone packets change a figure");
 }
 
 pub fn parallel_flags(dice: &mut Dice) -> String {

@@ -4,6 +4,7 @@
 //! cargo test -p warpsim --test random                            # the first 550 seeds, and some of each later family
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=77000100..77010000 cargo test -p warpsim --test random   # more, in which all features meet
+//! WARPSIM_SEEDS=44000070..44001000 cargo test -p warpsim --test random fast_path   # more with busy leaves
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
 //! ```
@@ -18,6 +19,7 @@ mod deadlock;
 mod dice;
 mod endings;
 mod execution;
+mod fast_paths;
 mod generator;
 mod idle;
 mod other_build;
@@ -65,8 +67,27 @@ fn seeds() -> Vec<Range<u64>> {
 
 /// Runs `check` on every seed, side by side, and prints how often it returned each label.
 fn for_each_seed(check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u32> {
+    for_each_of(seeds().into_iter().filter(|seeds| !is_aimed(seeds)).collect(), check)
+}
+
+fn is_aimed(seeds: &Range<u64>) -> bool {
+    (generator::BUSY_SEEDS.start..generator::STREAM_SEEDS.start + generator::AIMED_FAMILY)
+        .contains(&seeds.start)
+}
+
+/// The same for the seeds of a `family` that has its own test, or for those of `WARPSIM_SEEDS` if they are of that family.
+fn for_each_aimed(family: Range<u64>, check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u32> {
+    let is_of_family =
+        |seeds: &Range<u64>| seeds.start - seeds.start % generator::AIMED_FAMILY == family.start;
+    match seeds() {
+        seeds if seeds == DEFAULT_SEEDS => for_each_of(vec![family], check),
+        seeds => for_each_of(seeds.into_iter().filter(is_of_family).collect(), check),
+    }
+}
+
+fn for_each_of(seeds: Vec<Range<u64>>, check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u32> {
     let (seeds, labels, failures) =
-        (Mutex::new(seeds().into_iter().flatten()), Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
+        (Mutex::new(seeds.into_iter().flatten()), Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
     let next_seed = || seeds.lock().unwrap().next().filter(|_| failures.lock().unwrap().len() < MAX_FAILURES);
     let work = || {
         while let Some(seed) = next_seed() {
@@ -109,6 +130,44 @@ fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
             );
         }
     }
+}
+
+#[test]
+fn every_fast_path_gives_the_sequential_result_under_each_transport_and_none_is_rare() {
+    let cases = Mutex::new(Vec::new());
+    for_each_aimed(generator::BUSY_SEEDS, |trial| {
+        let reference = trial.run("sequential", "--sequential");
+        conservation::check(&trial.scenario, &reference);
+        let taken = fast_paths::compare(trial, &reference);
+        cases.lock().unwrap().extend(taken);
+        reference.outcome()
+    });
+    if seeds() == DEFAULT_SEEDS && cfg!(debug_assertions) {
+        fast_paths::assert_none_is_rare(&cases.into_inner().unwrap());
+    }
+}
+
+#[test]
+fn a_sound_design_never_halts_however_late_lost_or_reordered_its_packets_are() {
+    let labels = for_each_aimed(generator::LATE_SEEDS, |trial| {
+        let reference = trial.run("sequential", "--sequential");
+        conservation::check(&trial.scenario, &reference);
+        if trial.seed.is_multiple_of(4) {
+            let run = trial.run("parallel", "--workers 2");
+            execution::assert_same_files(&run, &reference);
+            execution::compare_without_lone_packets(trial, &run);
+        }
+        let copies = reference.json("result.json").unwrap()["network"]["packets"]["duplicates"].as_u64();
+        if copies > Some(0) { "late" } else { "in time" }.into()
+    });
+    assert!(seeds() != DEFAULT_SEEDS || labels["late"] >= 50, "{labels:?}");
+}
+
+#[test]
+fn a_what_if_that_moves_the_default_window_equals_its_run_from_zero() {
+    let labels =
+        for_each_aimed(generator::STREAM_SEEDS, |trial| what_if::compare(trial, what_if::CHANGES_TO_STREAMS));
+    assert!(seeds() != DEFAULT_SEEDS || labels["faults from a checkpoint"] >= 5, "{labels:?}");
 }
 
 #[test]
@@ -257,7 +316,7 @@ fn a_what_if_equals_its_run_from_zero() {
     let is_default = env::var_os("WARPSIM_SEEDS").is_none();
     let labels = for_each_seed(|trial| match is_default && trial.seed % 4 > 0 {
         true => "passed over".into(),
-        false => what_if::compare(trial),
+        false => what_if::compare(trial, what_if::CHANGES),
     });
     for (change, _) in what_if::CHANGES.iter().filter(|_| is_default) {
         let start = if *change == what_if::EARLY { "from zero" } else { "from a checkpoint" };

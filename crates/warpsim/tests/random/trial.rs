@@ -1,5 +1,6 @@
 //! One seed's folder, and the runs of the program in it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tempfile::TempDir;
+use warpsim_model::coverage;
 
 use crate::generator::{Scenario, generate};
 use crate::recoveries;
@@ -36,6 +38,8 @@ pub struct Run {
     pub status: Option<i32>,
     pub out: PathBuf,
     pub stderr: String,
+    /// The names of those that it has taken, unless it is a release build.
+    pub fast_paths: BTreeSet<String>,
     stdout: String,
 }
 
@@ -115,11 +119,13 @@ impl Trial {
         let mut command = Command::new(program);
         command.args(arguments.split_whitespace()).current_dir(self.folder.path());
         command.stdout(File::create(path("stdout")).unwrap()).stderr(File::create(path("stderr")).unwrap());
-        command.spawn().unwrap()
+        self.write("fast-paths", "");
+        command.env(coverage::VARIABLE, path("fast-paths")).spawn().unwrap()
     }
 
     fn finish(&self, mut child: Child, out: &str, reference: &str, should_kill: impl Fn() -> bool) -> Run {
-        let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
+        let command = self.read("commands").lines().last().unwrap().to_owned();
+        let is_a_run = command.contains(" run ");
         let (began, mut last_look, mut earlier) = (Instant::now(), Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
@@ -145,8 +151,11 @@ impl Trial {
             status,
             out: self.folder.path().join(out),
             stderr: self.read("stderr"),
+            fast_paths: self.read("fast-paths").lines().map(String::from).collect(),
             stdout: self.read("stdout"),
         };
+        let is_reference = is_a_run && command.contains("--sequential");
+        assert!(!is_reference || run.fast_paths.is_empty(), "the reference takes {:?}", run.fast_paths);
         if is_a_run { run.with_verdicts_checked() } else { run }
     }
 

@@ -6,6 +6,7 @@
 use serde_json::{Value, json};
 use warpsim_model::Time;
 
+use crate::conservation::check_window;
 use crate::dice::Dice;
 use crate::execution::{assert_same_files, parallel_flags};
 use crate::generator::{Scenario, merge, remove_nulls};
@@ -29,12 +30,21 @@ pub const CHANGES: &[(&str, Change)] = &[
     (EARLY, change_design),
 ];
 
-/// Returns what was changed, and where the what-if started.
-pub fn compare(trial: &Trial) -> String {
+/// Those that move a default window.
+pub const CHANGES_TO_STREAMS: &[(&str, Change)] = &[
+    ("faults", add_outage),
+    ("faults", add_outage),
+    ("faults", add_outage),
+    ("faults", move_faults),
+    ("length", lengthen),
+];
+
+/// Makes some of the `changes`. Returns what was changed, and where the what-if started.
+pub fn compare(trial: &Trial, changes: &[(&str, Change)]) -> String {
     let dice = &mut Dice::new(trial.seed, "what-if");
     let original = trial.run("sequential", "--sequential");
     let (end, cuts) = (original.busy_until().max(10), checkpoint_times(dice, trial, &original));
-    let changes = Vec::from_iter((0..dice.pick(&[1, 1, 1, 2])).map(|_| dice.pick(CHANGES)));
+    let changes = Vec::from_iter((0..dice.pick(&[1, 1, 1, 2])).map(|_| dice.pick(changes)));
     // Either scenario may be the one that lacks the change, or both may have one of a kind.
     let unchanged = dice.pick(&["old", "old", "new", "neither"]);
     for name in ["old", "new"] {
@@ -58,6 +68,7 @@ pub fn compare(trial: &Trial) -> String {
     if [old.status, reference.status].contains(&Some(2)) {
         return "passed over, since the change is not valid".into();
     }
+    check_window(&reference);
     assert!(matches!(old.status, Some(0 | 3)), "the first run failed: {}", old.stderr);
 
     let keeps = if dice.chance(0.2) { "--keep-checkpoints" } else { "" };
@@ -140,6 +151,13 @@ fn add_fault(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) 
     let may_be_silent = !fault["repair_at"].is_null();
     let silent = Dice::new(time, "is silent").maybe(0.5, |dice| dice.chance(0.5)).filter(|_| may_be_silent);
     insert(dice, &mut keys["faults"], merge(fault, json!({ "at": picoseconds(time), "silent": silent })));
+}
+
+/// It comes a little later, so that a window which opens before it may still open after the checkpoint.
+fn add_outage(dice: &mut Dice, keys: &mut Value, time: u64, _: &Scenario) {
+    let at = time + dice.number(0..=time / 2);
+    let fault = json!({ "kind": "link-down", "random": 1, "at": picoseconds(at), "repair_at": picoseconds(at + 5_000_000) });
+    insert(dice, &mut keys["faults"], fault);
 }
 
 fn move_faults(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) {

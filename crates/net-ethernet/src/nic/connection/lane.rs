@@ -5,20 +5,9 @@ use warpsim_net_design::Network;
 use warpsim_net_design::nic::NicDesign;
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
-use super::{Connection, NicContext, Recovery, WaitsFor};
+use super::{Connection, NicContext, Recovery};
 
 impl Connection {
-    /// Until when routine packets and plain acknowledgements need nothing but the steps below, if they do now. It has then lost
-    /// nothing that is still to come, and does not wait for an answer in order to send. None of those steps changes that.
-    #[inline(always)]
-    pub fn steady_until(&self, network: &Network) -> Option<Time> {
-        let is_steady = matches!(&self.recovery, Recovery::Selective(board) if !board.has_gaps())
-            && self.has_timer
-            && !self.is_retransmitting()
-            && !(self.waits_for == WaitsFor::Answer && self.has_backlog());
-        is_steady.then(|| network.routing.detours.next_change(self.terms_taken))
-    }
-
     /// The sequence number of its next packet, if that is routine, and what is added to its entropies.
     #[inline(always)]
     pub fn numbering(&self) -> (u32, u16) {

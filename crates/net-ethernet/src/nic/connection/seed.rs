@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Random, Time};
+use warpsim_model::{Impossible, Portable, Random, Time};
 use warpsim_net_base::ids::EndpointId;
 use warpsim_net_design::Network;
 use warpsim_net_design::congestion::{Ack, Flow};
@@ -78,6 +78,7 @@ impl Seed {
     /// Takes its lone packet, which leaves now.
     #[inline(always)]
     pub fn send(&mut self, peer: EndpointId, header: u32, random: &mut Random, nic: NicContext) -> Frame {
+        warpsim_model::note_fast_path!("lone packets");
         let NicContext { design, me, now, .. } = nic;
         let rule = (&design.load_balancing, design.entropies);
         let entropy = Entropies::new(rule.0, now).next(rule, [now, Time::ZERO], random);
@@ -89,7 +90,64 @@ impl Seed {
         frame
     }
 
-    /// Whether an `answer` acknowledges its lone packet, and leaves nothing that is [worth keeping](Connection::is_worth_keeping).
+    /// The same for the reference, by the general step.
+    #[inline(never)]
+    pub fn send_by_connection(
+        &mut self,
+        (peer, plane): (EndpointId, usize),
+        random: &mut Random,
+        known: &mut TermsCache,
+        nic: NicContext,
+        network: &Network,
+    ) -> Frame {
+        let mut connection = self.connection((nic.me, peer), known, network);
+        self.sent = nic.now;
+        connection.send((plane, nic.now), network.transport.header, random, nic)
+    }
+
+    /// The connection that it stands for.
+    pub fn connection(
+        &self,
+        (me, peer): (EndpointId, EndpointId),
+        known: &mut TermsCache,
+        network: &Network,
+    ) -> Connection {
+        let mut connection =
+            Connection::new(peer, self, &self.terms((me, peer), None, known, network), network);
+        connection.catch_up_with(self, me, network);
+        connection
+    }
+
+    /// Whether an `answer` acknowledges the first copy of its lone packet, and says nothing of other paths.
+    #[inline(always)]
+    pub fn is_plainly_answered(&self, answer: &Frame, nic: NicContext, network: &Network) -> bool {
+        let Some(sent) = self.sent() else { return false };
+        answer.kind() == Kind::Ack
+            && (answer.sequence, answer.cumulative(0), answer.running_total())
+                == (self.first, 1, self.last_bytes.into())
+            && answer.map() == if nic.design.is_selective { 0 } else { sent.0 }
+            && [Flag::Retransmitted, Flag::Probe, Flag::ByWaypoint, Flag::ByDetour]
+                .iter()
+                .all(|&flag| !answer.has(flag))
+            && answer.leg() == Leg::Direct
+            && nic.now < network.routing.detours.next_change(self.created)
+    }
+
+    /// As [`Self::is_ended_by`], for the reference, by the general step.
+    #[inline(never)]
+    pub fn is_connection_ended_by(
+        &self,
+        answer: &Frame,
+        known: &mut TermsCache,
+        nic: NicContext,
+        network: &Network,
+    ) -> Result<bool, Impossible> {
+        let mut connection = self.connection((nic.me, answer.source()), known, network);
+        connection.on_answer((answer, Kind::Ack), 0, nic, network)?;
+        Ok(connection.has_completed_part() && !connection.is_worth_keeping(nic))
+    }
+
+    /// Whether such an `answer` leaves nothing that is [worth keeping](Connection::is_worth_keeping).
     #[inline(always)]
     pub fn is_ended_by(
         &self,
@@ -98,22 +156,14 @@ impl Seed {
         nic: NicContext,
         network: &Network,
     ) -> bool {
+        warpsim_model::note_fast_path!("answers to lone packets");
         let (NicContext { design, me, now, waiting_flows }, bytes) = (nic, u32::from(self.last_bytes));
-        let Some(sent) = self.sent() else { return false };
-        let is_plain = answer.kind() == Kind::Ack
-            && (answer.sequence, answer.cumulative(0), answer.running_total()) == (self.first, 1, bytes)
-            && answer.map() == if design.is_selective { 0 } else { sent.0 }
-            && [Flag::Retransmitted, Flag::Probe, Flag::ByWaypoint, Flag::ByDetour]
-                .iter()
-                .all(|&flag| !answer.has(flag))
-            && answer.leg() == Leg::Direct
-            && now < network.routing.detours.next_change(self.created);
-        if !is_plain || { self.lane }.is_none() {
-            return is_plain;
+        if { self.lane }.is_none() {
+            return true;
         }
         let Terms { profile, timeout, on_wires, .. } =
             self.terms((me, answer.source()), None, known, network);
-        let round_trip = Some(now - sent + head_start(bytes, on_wires, design));
+        let round_trip = Some(now - self.sent + head_start(bytes, on_wires, design));
         let ack = Ack::new(bytes.into(), answer.has(Flag::Marked), round_trip);
         let flow = Flow::new(now, [0, 0], false, waiting_flows, timeout);
         design.profile(profile).control.is_as_new_after(self.created, ack, &flow)

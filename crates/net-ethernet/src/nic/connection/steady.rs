@@ -7,7 +7,7 @@ use warpsim_net_design::congestion::Ack;
 use warpsim_net_design::transit::Transit;
 use warpsim_net_design::wire::frame::{Frame, Kind};
 
-use super::{Connection, NicContext, Recovery};
+use super::{Connection, NicContext, Recovery, WaitsFor};
 use crate::model::Event;
 
 /// Where its packets go.
@@ -24,17 +24,24 @@ pub struct SteadyLink<'a, 'cx> {
 }
 
 impl Connection {
-    /// Whether it has lost nothing that is still to come, has yet to send the last packet of its oldest part, and keeps its path
-    /// up to the time `through`. No routine packet and no plain acknowledgement changes that.
+    /// Until when it is *steady*, if it is now: routine packets and plain acknowledgements then need no other steps than those of
+    /// a stretch or a [lane](crate::nic::lanes). It has lost nothing that is still to come, does not wait for an answer in order
+    /// to send, and keeps its path. None of those steps changes that.
     #[inline(always)]
-    pub fn is_steady(&self, through: Time, network: &Network) -> bool {
-        matches!(&self.recovery, Recovery::Selective(board) if !board.has_gaps())
+    pub fn steady_until(&self, network: &Network) -> Option<Time> {
+        let is_steady = matches!(&self.recovery, Recovery::Selective(board) if !board.has_gaps())
             && self.window.is_some()
             && self.has_timer
             && !self.is_retransmitting()
-            && self.queue.is_in_oldest_part(self.progress.unsent)
-            && self.telemetry.is_none()
-            && through < network.routing.detours.next_change(self.terms_taken)
+            && !(self.waits_for == WaitsFor::Answer && self.has_backlog())
+            && self.telemetry.is_none();
+        is_steady.then(|| network.routing.detours.next_change(self.terms_taken))
+    }
+
+    /// Whether it has yet to send the last packet of its oldest part, so that no acknowledgement can complete that.
+    #[inline(always)]
+    pub fn is_amid_oldest_part(&self) -> bool {
+        self.queue.is_in_oldest_part(self.progress.unsent)
     }
 
     #[inline(always)]

@@ -22,7 +22,7 @@ use warpsim_net_design::wire::frame::{Frame, Kind, Template};
 use warpsim_net_figures::totals::Tally;
 
 use self::bank::{Bank, FURTHEST};
-use self::step::{BANK, Chunk, packets_until_ack};
+use self::step::{BANK, Chunk};
 use self::steps::Steps;
 use super::counter::Summing;
 use super::endpoint::Endpoint;
@@ -200,7 +200,7 @@ impl Lanes {
         {
             (chunk.source[place], state.expected[place]) =
                 (connection.peer().0 as i32, expectation.sequence as i32);
-            state.countdown[place] = packets_until_ack(expectation.unacknowledged, design);
+            state.countdown[place] = design.packets_until_ack(expectation.unacknowledged) as i32;
             (lane.incoming, lane.expectation, lane.targets[ACKS]) =
                 (Some(handle), expectation, target(connection.peer(), None));
             bank.measured |= u64::from(window.contains(connection.created)) << own;
@@ -209,7 +209,7 @@ impl Lanes {
         }
         (state.wake_at[place], state.free_at[place]) = (clock.read(sender.wake_at), clock.read(port.free_at));
         (state.control_run[place], chunk.until[place]) = (port.control_run as i32, clock.read(until).max(1));
-        chunk.longest_run[place] = if flows > 0 { design.control_weight.min(1 << 30) as i32 } else { NEVER };
+        chunk.longest_run[place] = design.longest_control_run(flows).min(NEVER as u32) as i32;
         (lane.is_loaded, lane.me, lane.link, lane.told_until) = (true, sender.id, port.peer, clock.read(now));
         (lane.packets_sent, lane.acks_sent, bank.randoms[own]) = (0, 0, sender.random);
         (*bank.sources.at(own), *bank.extras.at(own)) =
@@ -237,6 +237,10 @@ impl Lanes {
         let usual = port.usual(network);
         if let Some(connection) = &lane.connection {
             if packets > 0 {
+                warpsim_model::note_fast_path!("lanes");
+                if nth >= BANK {
+                    warpsim_model::note_fast_path!("a second bank of lanes");
+                }
                 port.note_data(usual.full.bytes, connection.class);
                 port.data_gone_at = lane.last_sent + usual.full.length;
             }
@@ -256,7 +260,7 @@ impl Lanes {
             lane.incoming.filter(|_| count > 0).and_then(|it| receiver.connections.get(it))
         {
             let held = if lane.acks_sent > 0 {
-                (packets_until_ack(0, design) - state.countdown[place]) as u32
+                design.packets_until_ack(0) - state.countdown[place] as u32
             } else {
                 count
             };

@@ -2,7 +2,6 @@
 //! link is free, and an acknowledgement gets the next free stretch of that.
 
 use warpsim_model::Portable;
-use warpsim_net_design::nic::NicDesign;
 
 use crate::group::clock::{NEVER, Step};
 use crate::group::rows::{ACKS, DATA};
@@ -190,10 +189,4 @@ impl Chunk {
             (old.allowed[lane], old.expected[lane], old.countdown[lane]);
         (first_held[lane], latest[lane], self.until[lane]) = (old.first_held[lane], old.latest[lane], 0);
     }
-}
-
-/// How many full packets it takes to draw an acknowledgement, if so many bytes are `unacknowledged`.
-#[inline(always)]
-pub fn packets_until_ack(unacknowledged: u32, design: &NicDesign) -> i32 {
-    design.ack_every.saturating_sub(unacknowledged).div_ceil(design.full_bytes).max(1) as i32
 }

@@ -8,7 +8,7 @@ use warpsim_net_figures::observation::Delivery;
 use warpsim_net_topology::packet::Leg;
 
 use super::bank::{Bank, each};
-use super::step::{BANK, Deeds, Plan, Terms, packets_until_ack};
+use super::step::{BANK, Deeds, Plan, Terms};
 use crate::group::Shared;
 use crate::group::clock::Step;
 use crate::group::rows::DATA;
@@ -37,7 +37,7 @@ impl Work for Steps<'_, '_> {
         let terms = &Terms {
             length: clock.step_length(),
             ack_length: usual.ack.length.0 as i32,
-            packets_per_ack: packets_until_ack(0, network.nic()),
+            packets_per_ack: network.nic().packets_until_ack(0) as i32,
         };
         let (plan, measured) = (&mut Plan::default(), &mut [0; BANK]);
         for step in clock.steps(times) {

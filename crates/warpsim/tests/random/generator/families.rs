@@ -31,6 +31,13 @@ pub const IMPORT_SEEDS: Range<u64> = 13_200_380..13_200_420;
 /// From the first of these seeds on, Ethernet fabrics may have DCTCP, Swift and selective RoCE.
 pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 
+/// These seeds are [aimed](super::aimed) at busy leaves, late acknowledgements and long streams, and have none of the features below.
+/// So are those that follow them, up to so many in each family.
+pub const BUSY_SEEDS: Range<u64> = 44_000_000..44_000_070;
+pub const LATE_SEEDS: Range<u64> = 45_000_000..45_000_100;
+pub const STREAM_SEEDS: Range<u64> = 46_000_000..46_000_035;
+pub const AIMED_FAMILY: u64 = 1_000_000;
+
 /// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.
 pub const CONNECTED_CREDIT_SEEDS: Range<u64> = 66_000_550..66_000_620;
 

@@ -4,6 +4,7 @@
 //! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs` and `ethernet.rs`. A test fails for as
 //! long as the schema has a key or a kind that is never generated.
 
+mod aimed;
 mod applications;
 mod crowds;
 mod ethernet;
@@ -29,6 +30,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+pub use self::aimed::Transport;
 pub use self::families::*;
 pub use self::hardware::circuits;
 pub use self::rails::rail_only;
@@ -103,6 +105,15 @@ impl Scenario {
 }
 
 pub fn generate(seed: u64) -> Scenario {
+    match seed - seed % AIMED_FAMILY {
+        first if first == BUSY_SEEDS.start => aimed::busy_leaves(seed),
+        first if first == LATE_SEEDS.start => aimed::late_answers(seed),
+        first if first == STREAM_SEEDS.start => aimed::long_streams(seed),
+        _ => of_any_kind(seed),
+    }
+}
+
+fn of_any_kind(seed: u64) -> Scenario {
     let (mut scenario, dice) = (Scenario::default(), |purpose| Dice::new(seed, purpose));
     let add = |feature: Feature,
                keys: &mut Value,
