@@ -64,6 +64,7 @@ A seed also draws a permutation's partners, so other seeds can have another limi
 
 Measuring a faulty run whole would have been simplest, but it dilutes every rate and always earns `not_steady`. Opening the window at the fault leaves out the messages that were under way. So it opens halfway there, which is the steady window's own rule.
 The cost is that a what-if which adds an early fault shares half as much of the run, unless the window is given.
+Release 0.3.0 opened it at the fault after all, and counted the messages under way. [That was a bug](bugs/the-default-window-counted-earlier-messages.md), and it now opens a little before.
 
 `mean_bytes` is divided by the window's length as it is published, like `utilisation`. A buffer that a deadlock never empties would need a second number, and is null. An endpoint's count of measured messages shares a word with their sum, so its state did not grow.
 

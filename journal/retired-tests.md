@@ -67,3 +67,8 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## After 0.3.0
+
+`a_window_that_opens_at_a_fault_has_the_messages_that_were_under_way` demanded that messages from before the stated window be measured, which [was the bug](bugs/the-default-window-counted-earlier-messages.md).
+`a_window_that_is_widened_for_a_fault_opens_before_it_and_measures_what_is_created_inside` replaces it. It still demands that every message under way at the fault is measured.

@@ -42,7 +42,7 @@ drops it all: 2,100 instructions. Now the seed notes when its packet left, and t
 Anything else makes the seed sprout, and repeat the general step of sending. A NIC has one timer for all its lone packets, which makes those sprout that are halfway to the shortest timeout of any path.
 The receiver needs no special rule: it takes such a packet with a connection on the stack.
 
-This states the plain case a second time, in about 60 lines, and the reference takes it too. So it is checked in two other ways. A run that records its messages has no lone packets, and a test holds its figures equal under loss, trimming,
+This states the plain case a second time, in about 60 lines, and in 0.3.0 the reference took it too ([no longer](fast-paths-in-the-random-suite.md)). So it is checked in two other ways. A run that records its messages has no lone packets, and a test holds its figures equal under loss, trimming,
 faults and planes. And 1,000 random scenarios had the digest of the code before, with every transport and control, classes, planes, rails, loss and faults.
 
 The last timer of a run is now often an earlier one, so `end_time_ps` moves. Among credit routers a NIC's wake-ups are events, so there the digest does too.

@@ -19,6 +19,7 @@ macro_rules! note_fast_path {
 
 /// Adds a `line` to the file, if there is one.
 #[cold]
+#[expect(clippy::disallowed_methods, reason = "only tests name the file, and only a debug build writes it")]
 pub fn note(line: &str) {
     if let Some(path) = std::env::var_os(VARIABLE) {
         _ = std::fs::File::options().append(true).open(path).and_then(|mut it| it.write_all(line.as_bytes()));

@@ -69,6 +69,7 @@ impl Recording {
         scopes: &[Scope],
         names: &[Option<String>],
         changes: &[Time],
+        round_trip: Time,
     ) {
         // A column's words must last as long as the program, which builds few models.
         let word = |name: &Option<String>| &*name.clone().unwrap_or_default().leak();
@@ -84,7 +85,7 @@ impl Recording {
             Choice::Given => return,
             Choice::Steady if steady.to().is_some() => (steady, Choice::Steady),
             Choice::Whole if Window::has_only_steady_streams(traffic) => {
-                steady.widened(start, changes, traffic)
+                steady.widened(start, changes, round_trip, traffic)
             }
             choice => (Window::open(start), choice),
         };

@@ -14,9 +14,9 @@ const MINOR_SHARE: f64 = 0.1;
 const LEAST_MESSAGES: f64 = 100.0;
 /// A stream has ended by its mean length, and so many times the spread of that: the time from its first decile to its mean.
 const SPREADS: f64 = 4.0;
-/// A change to a link delays the messages that are under way too. So the default window is open before it, for the warm-up's
-/// length divided by this.
-const LEADS_PER_WARM_UP: u64 = 10;
+/// A change to a link delays the messages that are under way too. So the default window is open before it: for a round trip, and
+/// for as long as a source takes to create so many.
+const LEADING_MESSAGES: f64 = 5.0;
 
 /// How a run came by its window.
 #[derive(Clone, Copy, PartialEq)]
@@ -82,7 +82,13 @@ impl Window {
     }
 
     /// This steady window, made to hold all `changes` from the `start` of the streams to their last message.
-    pub fn widened(self, start: Time, changes: &[Time], traffic: &[Box<dyn AnyPattern>]) -> (Self, Choice) {
+    pub fn widened(
+        self,
+        start: Time,
+        changes: &[Time],
+        round_trip: Time,
+        traffic: &[Box<dyn AnyPattern>],
+    ) -> (Self, Choice) {
         let ends = traffic.iter().filter_map(|pattern| pattern.offered_load()).map(
             |OfferedLoad { period, length, .. }| {
                 let spread = length - (period.end - period.start).0 as f64;
@@ -91,7 +97,8 @@ impl Window {
         );
         let end = ends.max().unwrap_or(start);
         let changes = changes.iter().copied().filter(|&change| change < end);
-        let lead = Time(self.from().saturating_sub(start).0 / LEADS_PER_WARM_UP);
+        let gap = traffic.iter().filter_map(|pattern| Some(pattern.offered_load()?.gap)).fold(0.0, f64::max);
+        let lead = round_trip.saturating_add(Time((LEADING_MESSAGES * gap) as u64));
         let from =
             changes.clone().map(|change| change.saturating_sub(lead).max(start)).fold(self.from(), Time::min);
         let to = if changes.max() >= Some(self.end()) { Time::MAX } else { self.end() };

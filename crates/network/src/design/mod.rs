@@ -221,7 +221,14 @@ impl FromScenario for Network {
                 network.forest.begins(|entry| network.traffic_scopes[entry.index()].start);
         }
         let changes = network.link_changes();
-        network.recording.fit_to(&network.traffic, &network.traffic_scopes, &network.traffic_names, &changes);
+        let round_trip = if changes.is_empty() { Time::ZERO } else { network.round_trip() };
+        network.recording.fit_to(
+            &network.traffic,
+            &network.traffic_scopes,
+            &network.traffic_names,
+            &changes,
+            round_trip,
+        );
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         network.traffic_often_reacts = entries::often_reacts(&network.traffic);
         if network.transport.reliable && !inputs.was_validated() {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::dice::Dice;
 use crate::execution::{LONE_PACKETS, assert_same_files, compare_without_lone_packets};
 use crate::generator::Transport::{self, *};
+use crate::generator::busy_for;
 use crate::trial::{Run, Trial};
 
 /// Each with the transports that have it.
@@ -38,14 +39,19 @@ pub fn compare(trial: &Trial, reference: &Run) -> Vec<Case> {
             let (workers, optimism) = (dice.number(2..=3), dice.pick(&["none", "auto", "auto"]));
             format!("--workers {workers} --hosts {hosts} --optimism {optimism}")
         };
-        let cut = dice.maybe(0.4, |dice| dice.number(1..=reference.busy_until() / 3));
-        if let Some(cut) = cut {
-            trial.run_and_crash(out, &format!("{} --checkpoint-at {cut}ps", flags(dice)));
-        }
-        let run = trial.run(out, &flags(dice));
+        let cut = dice.maybe(0.5, |dice| dice.number(1..=busy_for(&trial.scenario) / 2));
+        let run = match cut.map(|cut| format!("{} --keep-checkpoints --checkpoint-at {cut}ps", flags(dice))) {
+            Some(first) if dice.chance(0.5) => trial.run_and_lose_a_worker(out, &first),
+            Some(first) => {
+                trial.run_and_crash(out, &first);
+                trial.run(out, &flags(dice))
+            }
+            None => trial.run(out, &flags(dice)),
+        };
         assert_same_files(&run, reference);
         let has_stolen = run.json("run.json").is_some_and(|it| it["tasks_stolen"].as_u64() > Some(0));
-        let circumstances = [(STEALING, has_stolen), (HOSTS, hosts > 1), (KILLS, cut.is_some())];
+        let has_resumed = run.last_line("resumed").is_some_and(|line| line["time_ps"].as_u64() > Some(0));
+        let circumstances = [(STEALING, has_stolen), (HOSTS, hosts > 1), (KILLS, has_resumed)];
         let circumstances = circumstances.into_iter().filter(|it| it.1).map(|it| it.0.to_owned());
         for circumstance in circumstances.chain([format!("{:?}", Transport::of(trial.seed))]) {
             cases.extend(run.fast_paths.iter().map(|path| (path.clone(), circumstance.clone())));

@@ -167,9 +167,8 @@ fn a_sound_design_never_halts_however_late_lost_or_reordered_its_packets_are() {
 
 #[test]
 fn a_what_if_that_moves_the_default_window_equals_its_run_from_zero() {
-    let labels =
-        for_each_aimed(generator::STREAM_SEEDS, |trial| what_if::compare(trial, what_if::CHANGES_TO_STREAMS));
-    assert!(seeds() != DEFAULT_SEEDS || labels["faults from a checkpoint"] >= 5, "{labels:?}");
+    let labels = for_each_aimed(generator::STREAM_SEEDS, what_if::compare_streams);
+    assert!(seeds() != DEFAULT_SEEDS || labels["from a checkpoint"] >= 20, "{labels:?}");
 }
 
 #[test]
@@ -318,7 +317,7 @@ fn a_what_if_equals_its_run_from_zero() {
     let is_default = env::var_os("WARPSIM_SEEDS").is_none();
     let labels = for_each_seed(|trial| match is_default && trial.seed % 4 > 0 {
         true => "passed over".into(),
-        false => what_if::compare(trial, what_if::CHANGES),
+        false => what_if::compare(trial),
     });
     for (change, _) in what_if::CHANGES.iter().filter(|_| is_default) {
         let start = if *change == what_if::EARLY { "from zero" } else { "from a checkpoint" };

@@ -6,9 +6,11 @@ use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Once;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use warpsim_model::coverage;
@@ -70,6 +72,24 @@ impl Trial {
     pub fn run_and_crash(&self, out: &str, flags: &str) -> Run {
         let child = self.start(WARPSIM.as_ref(), &run_arguments(out, flags));
         self.finish(child, out, REFERENCE, || self.read("stdout").contains(r#""type":"commit""#))
+    }
+
+    /// Like [`Self::run`], but kills one of its workers then. Its fast paths are those that later workers take.
+    pub fn run_and_lose_a_worker(&self, out: &str, flags: &str) -> Run {
+        let (child, once) = (self.start(WARPSIM.as_ref(), &run_arguments(out, flags)), Once::new());
+        let kill = |started: Value| {
+            let pid = started["workers"][0]["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32));
+            self.write("killed", "");
+            _ = kill_process(pid.unwrap(), Signal::KILL);
+            self.write("fast-paths", "");
+        };
+        self.finish(child, out, REFERENCE, || {
+            let lines = Vec::from_iter(json_lines(&self.read("stdout")));
+            if lines.iter().any(|line| line["type"] == "commit") {
+                once.call_once(|| kill(lines.into_iter().rfind(|line| line["type"] == "started").unwrap()));
+            }
+            false
+        })
     }
 
     /// Writes another scenario beside the seed's own.
@@ -146,7 +166,8 @@ impl Trial {
         }
         _ = child.kill();
         let status = child.wait().unwrap().code();
-        recoveries::assert_none_but(&[], status, &self.read("stderr"));
+        let killed = fs::remove_file(self.folder.path().join("killed")).ok().map(|()| "worker 0 died");
+        recoveries::assert_none_but(killed.as_slice(), status, &self.read("stderr"));
         let run = Run {
             status,
             out: self.folder.path().join(out),

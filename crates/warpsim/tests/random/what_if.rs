@@ -30,21 +30,12 @@ pub const CHANGES: &[(&str, Change)] = &[
     (EARLY, change_design),
 ];
 
-/// Those that move a default window.
-pub const CHANGES_TO_STREAMS: &[(&str, Change)] = &[
-    ("faults", add_outage),
-    ("faults", add_outage),
-    ("faults", add_outage),
-    ("faults", move_faults),
-    ("length", lengthen),
-];
-
-/// Makes some of the `changes`. Returns what was changed, and where the what-if started.
-pub fn compare(trial: &Trial, changes: &[(&str, Change)]) -> String {
+/// Returns what was changed, and where the what-if started.
+pub fn compare(trial: &Trial) -> String {
     let dice = &mut Dice::new(trial.seed, "what-if");
     let original = trial.run("sequential", "--sequential");
     let (end, cuts) = (original.busy_until().max(10), checkpoint_times(dice, trial, &original));
-    let changes = Vec::from_iter((0..dice.pick(&[1, 1, 1, 2])).map(|_| dice.pick(changes)));
+    let changes = Vec::from_iter((0..dice.pick(&[1, 1, 1, 2])).map(|_| dice.pick(CHANGES)));
     // Either scenario may be the one that lacks the change, or both may have one of a kind.
     let unchanged = dice.pick(&["old", "old", "new", "neither"]);
     for name in ["old", "new"] {
@@ -68,7 +59,6 @@ pub fn compare(trial: &Trial, changes: &[(&str, Change)]) -> String {
     if [old.status, reference.status].contains(&Some(2)) {
         return "passed over, since the change is not valid".into();
     }
-    check_window(&reference);
     assert!(matches!(old.status, Some(0 | 3)), "the first run failed: {}", old.stderr);
 
     let keeps = if dice.chance(0.2) { "--keep-checkpoints" } else { "" };
@@ -100,6 +90,40 @@ pub fn compare(trial: &Trial, changes: &[(&str, Change)]) -> String {
     assert!(!tells_its_start || time_in("resumed") == time_in("branched"), "it started elsewhere");
     let change = if let [(name, _)] = changes[..] { name } else { "two things" };
     format!("{change} {}", if time_in("branched") > 0 { "from a checkpoint" } else { "from zero" })
+}
+
+/// The same for long streams, whose default window moves with an outage and with their length. Many outages come while the
+/// messages of a checkpoint are still under way.
+pub fn compare_streams(trial: &Trial) -> String {
+    let dice = &mut Dice::new(trial.seed, "what-if");
+    let end = trial.run("sequential", "--sequential").busy_until();
+    let cuts = [end / 8, end / 2, end / 2, end].map(|latest| dice.number(1..=latest));
+    for (name, chance) in [("old", 0.3), ("new", 0.9)] {
+        let mut keys = trial.scenario.keys.clone();
+        if dice.chance(chance) {
+            let longest_gap = dice.pick(&[1_500_000, 1_500_000, end / 8]);
+            let at = dice.pick(&cuts) + 300_000 + dice.number(0..=longest_gap);
+            let [at, repair_at] = [at, at + 5_000_000].map(picoseconds);
+            keys["faults"] = json!([{ "kind": "link-down", "random": 1, "at": at, "repair_at": repair_at }]);
+        }
+        if dice.chance(0.15) {
+            lengthen(dice, &mut keys, 0, &trial.scenario);
+        }
+        trial.write_variant(name, &keys);
+    }
+    let flags = format!(
+        "{} --keep-checkpoints --checkpoint-at {}",
+        any_flags(dice, ""),
+        cuts.map(picoseconds).join(",")
+    );
+    let old = trial.run_variant("old", "old", &flags, None);
+    assert_eq!(old.status, Some(0), "{}", old.stderr);
+    let reference = trial.run_reference("new");
+    let what_if = trial.run_variant("new", "what-if", &format!("--from old {}", any_flags(dice, "")), None);
+    assert_same_files(&what_if, &reference);
+    check_window(&reference);
+    let is_late = what_if.last_line("branched").is_some_and(|line| line["time_ps"].as_u64() > Some(0));
+    if is_late { "from a checkpoint" } else { "from zero" }.into()
 }
 
 /// Most are in the course of the traffic. Some are at the very time of a hello, and some after the run's end, which only
@@ -151,13 +175,6 @@ fn add_fault(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) 
     let may_be_silent = !fault["repair_at"].is_null();
     let silent = Dice::new(time, "is silent").maybe(0.5, |dice| dice.chance(0.5)).filter(|_| may_be_silent);
     insert(dice, &mut keys["faults"], merge(fault, json!({ "at": picoseconds(time), "silent": silent })));
-}
-
-/// It comes a little later, so that a window which opens before it may still open after the checkpoint.
-fn add_outage(dice: &mut Dice, keys: &mut Value, time: u64, _: &Scenario) {
-    let at = time + dice.number(0..=time / 2);
-    let fault = json!({ "kind": "link-down", "random": 1, "at": picoseconds(at), "repair_at": picoseconds(at + 5_000_000) });
-    insert(dice, &mut keys["faults"], fault);
 }
 
 fn move_faults(dice: &mut Dice, keys: &mut Value, time: u64, scenario: &Scenario) {

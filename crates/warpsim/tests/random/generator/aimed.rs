@@ -89,13 +89,22 @@ fn add_loss(dice: &mut Dice, shares: &[f64], keys: &mut Value, scenario: &mut Sc
     (keys["links"]["loss"], scenario.may_drop) = (json!(dice.pick(shares)), true);
 }
 
+/// Of one long message from each NIC.
+const LEAST_BYTES: u64 = 7_000_000;
+
+/// The picoseconds for which such [leaves](busy_leaves) are sure to be busy, even at 400 Gbit/s.
+pub fn busy_for(scenario: &Scenario) -> u64 {
+    2 * LEAST_BYTES / scenario.endpoints * 20
+}
+
 /// Many NICs of a leaf send each other long messages, with whatever may disturb them.
 pub fn busy_leaves(seed: u64) -> Scenario {
     let (dice, transport) = (&mut Dice::new(seed, "busy leaves"), Transport::of(seed));
-    let nics = if transport <= Transport::SelectiveRoce { dice.pick(&[12, 17, 24, 70]) } else { 12 };
+    let nics =
+        if transport <= Transport::SelectiveRoce { [12, 17, 24, 70, 75][seed as usize / 7 % 5] } else { 12 };
     let leaves = if nics > 24 { 2 } else { dice.number(2..=4) };
     let (mut keys, mut scenario) = fabric(seed, dice, [nics, leaves, 4]);
-    let size = dice.number(7_000_000..=12_000_000) / scenario.endpoints;
+    let size = dice.number(LEAST_BYTES..=12_000_000) / scenario.endpoints;
     let long = match dice.index(5) {
         0 => {
             json!({ "kind": "shift", "by": 1, "size": format!("{}B", size / 2), "messages": 4, "load": 0.97 })
@@ -144,13 +153,14 @@ pub fn busy_leaves(seed: u64) -> Scenario {
 /// Short messages are sprayed over paths of which some are slow, so that their packets and acknowledgements come in any order.
 pub fn late_answers(seed: u64) -> Scenario {
     let (dice, transport) = (&mut Dice::new(seed, "late answers"), Transport::of(seed));
-    let shape @ [_, leaves, _] = [dice.number(3..=6), dice.number(2..=3), dice.number(2..=3)];
+    let shape @ [_, leaves, _] = [dice.number(3..=6), dice.number(2..=4), dice.number(2..=3)];
     let (mut keys, mut scenario) = fabric(seed, dice, shape);
     keys["routing"]["kind"] = json!(dice.pick(&["spray", "spray", "spray", "valiant"]));
     let slow = if dice.chance(0.6) { json!({ "router": leaves }) } else { json!({ "routers": [0, leaves] }) };
-    keys["links"]["slow"] = json!([merge(slow, json!({ "factor": dice.pick(&[0.01, 0.02, 0.1]) }))]);
+    keys["links"]["slow"] = json!([merge(slow, json!({ "factor": dice.pick(&[0.01, 0.01, 0.02, 0.1]) }))]);
+    keys["links"]["bandwidth"] = json!(dice.pick(&["25Gbps", "25Gbps", "100Gbps"]));
     let own = &mut keys["transport"];
-    own["retransmit_after"] = json!(dice.maybe(0.5, |dice| dice.time(4000..=60_000)));
+    own["retransmit_after"] = json!(dice.maybe(0.7, |dice| dice.time(5000..=20_000)));
     if transport != Transport::Reliable {
         let special = if own["kind"] == "uet" { dice.pick(&["nscc", "rccc"]) } else { "dcqcn" };
         own["congestion_control"] = json!(dice.pick(&[special, special, "dctcp", "dctcp", "swift"]));
@@ -170,12 +180,12 @@ pub fn long_streams(seed: u64) -> Scenario {
     let dice = &mut Dice::new(seed, "long streams");
     let (mut keys, scenario) = fabric(seed, dice, [2, 3, 2]);
     keys["transport"]["retransmit_after"] = json!("40us");
-    keys["output"]["records"] = json!(dice.maybe(0.3, |_| ["messages"]));
+    keys["output"]["records"] = json!(dice.maybe(0.5, |_| ["messages"]));
     let entry = json!({
         "kind": dice.pick(&["uniform", "permutation"]),
-        "size": format!("{}B", dice.number(5000..=14_000)),
+        "size": format!("{}B", dice.number(8000..=20_000)),
         "messages": dice.number(110..=150),
-        "load": dice.pick(&[0.3, 0.5]),
+        "load": dice.pick(&[0.4, 0.7]),
     });
     with_traffic((keys, scenario), [entry])
 }

@@ -35,7 +35,7 @@ pub const TRANSPORT_SEEDS: Range<u64> = 22_000_400..22_000_450;
 /// So are those that follow them, up to so many in each family.
 pub const BUSY_SEEDS: Range<u64> = 44_000_000..44_000_070;
 pub const LATE_SEEDS: Range<u64> = 45_000_000..45_000_100;
-pub const STREAM_SEEDS: Range<u64> = 46_000_000..46_000_035;
+pub const STREAM_SEEDS: Range<u64> = 46_000_000..46_000_042;
 pub const AIMED_FAMILY: u64 = 1_000_000;
 
 /// These seeds have `uet` or `roce` among routers with credits, and so do the next ones up to Ethernet's.

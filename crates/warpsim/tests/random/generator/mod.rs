@@ -30,7 +30,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
-pub use self::aimed::Transport;
+pub use self::aimed::{Transport, busy_for};
 pub use self::families::*;
 pub use self::hardware::circuits;
 pub use self::rails::rail_only;
