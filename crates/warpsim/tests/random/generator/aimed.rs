@@ -147,17 +147,25 @@ pub fn busy_leaves(seed: u64) -> Scenario {
         }
         _ => {}
     }
-    let bursts = (transport == Transport::Uet && dice.chance(0.4)).then(|| cut_windows(dice, &mut keys));
-    with_traffic((keys, scenario), [Some(long), short, other, bursts].into_iter().flatten())
+    if transport == Transport::Uet && nics <= 17 && dice.chance(0.7) {
+        let entries = cut_windows(dice, nics, &mut keys);
+        return with_traffic((keys, scenario), entries);
+    }
+    with_traffic((keys, scenario), [Some(long), short, other].into_iter().flatten())
 }
 
-/// Has acknowledgements with no mark cut windows that are far from full. Returns the bursts whose queues make them.
-fn cut_windows(dice: &mut Dice, keys: &mut Value) -> Value {
+/// Has acknowledgements with no mark cut windows that are far from full. Returns the traffic, whose bursts make queues for that.
+fn cut_windows(dice: &mut Dice, nics: u64, keys: &mut Value) -> [Value; 2] {
+    keys["links"]["bandwidth"] = json!("100Gbps");
     keys["router"] = merge(keys["router"].take(), json!({ "queue": "300kB", "ecn": false }));
     let control = json!({ "kind": "swift", "base_target": "500ns", "flow_scaling": "5us" });
     let own = json!({ "congestion_control": control, "window": dice.pick(&["80kB", "200kB"]), "ack_every": "4800B" });
     keys["transport"] = merge(keys["transport"].take(), own);
-    json!({ "kind": "incast", "to": [1, 3, 5, 7, 9], "size": "15kB", "messages": 6, "load": 0.05, "endpoints": { "first": 12, "count": 12 } })
+    let (to, sources) = (Vec::from_iter((1..nics).step_by(2)), json!({ "first": nics, "count": nics }));
+    [
+        json!({ "kind": "shift", "by": 1, "size": "600kB", "messages": 2, "arrivals": "together" }),
+        json!({ "kind": "incast", "to": to, "size": "15kB", "messages": 6, "load": 0.06, "endpoints": sources }),
+    ]
 }
 
 /// Short messages are sprayed over paths of which some are slow, so that their packets and acknowledgements come in any order.
