@@ -1,15 +1,19 @@
 //! One seed's folder, and the runs of the program in it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Once;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use warpsim_model::coverage;
 
 use crate::generator::{Scenario, generate};
 use crate::recoveries;
@@ -36,6 +40,8 @@ pub struct Run {
     pub status: Option<i32>,
     pub out: PathBuf,
     pub stderr: String,
+    /// The names of those that it has taken, unless it is a release build.
+    pub fast_paths: BTreeSet<String>,
     stdout: String,
 }
 
@@ -66,6 +72,24 @@ impl Trial {
     pub fn run_and_crash(&self, out: &str, flags: &str) -> Run {
         let child = self.start(WARPSIM.as_ref(), &run_arguments(out, flags));
         self.finish(child, out, REFERENCE, || self.read("stdout").contains(r#""type":"commit""#))
+    }
+
+    /// Like [`Self::run`], but kills one of its workers then. Its fast paths are those that later workers take.
+    pub fn run_and_lose_a_worker(&self, out: &str, flags: &str) -> Run {
+        let (child, once) = (self.start(WARPSIM.as_ref(), &run_arguments(out, flags)), Once::new());
+        let kill = |started: Value| {
+            let pid = started["workers"][0]["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32));
+            self.write("killed", "");
+            _ = kill_process(pid.unwrap(), Signal::KILL);
+            self.write("fast-paths", "");
+        };
+        self.finish(child, out, REFERENCE, || {
+            let lines = Vec::from_iter(json_lines(&self.read("stdout")));
+            if lines.iter().any(|line| line["type"] == "commit") {
+                once.call_once(|| kill(lines.into_iter().rfind(|line| line["type"] == "started").unwrap()));
+            }
+            false
+        })
     }
 
     /// Writes another scenario beside the seed's own.
@@ -115,11 +139,13 @@ impl Trial {
         let mut command = Command::new(program);
         command.args(arguments.split_whitespace()).current_dir(self.folder.path());
         command.stdout(File::create(path("stdout")).unwrap()).stderr(File::create(path("stderr")).unwrap());
-        command.spawn().unwrap()
+        self.write("fast-paths", "");
+        command.env(coverage::VARIABLE, path("fast-paths")).spawn().unwrap()
     }
 
     fn finish(&self, mut child: Child, out: &str, reference: &str, should_kill: impl Fn() -> bool) -> Run {
-        let is_a_run = self.read("commands").lines().last().is_some_and(|line| line.contains(" run "));
+        let command = self.read("commands").lines().last().unwrap().to_owned();
+        let is_a_run = command.contains(" run ");
         let (began, mut last_look, mut earlier) = (Instant::now(), Instant::now(), None);
         while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
@@ -140,13 +166,17 @@ impl Trial {
         }
         _ = child.kill();
         let status = child.wait().unwrap().code();
-        recoveries::assert_none_but(&[], status, &self.read("stderr"));
+        let killed = fs::remove_file(self.folder.path().join("killed")).ok().map(|()| "worker 0 died");
+        recoveries::assert_none_but(killed.as_slice(), status, &self.read("stderr"));
         let run = Run {
             status,
             out: self.folder.path().join(out),
             stderr: self.read("stderr"),
+            fast_paths: self.read("fast-paths").lines().map(String::from).collect(),
             stdout: self.read("stdout"),
         };
+        let is_reference = is_a_run && command.contains("--sequential");
+        assert!(!is_reference || run.fast_paths.is_empty(), "the reference takes {:?}", run.fast_paths);
         if is_a_run { run.with_verdicts_checked() } else { run }
     }
 

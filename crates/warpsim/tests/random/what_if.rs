@@ -6,6 +6,7 @@
 use serde_json::{Value, json};
 use warpsim_model::Time;
 
+use crate::conservation::check_window;
 use crate::dice::Dice;
 use crate::execution::{assert_same_files, parallel_flags};
 use crate::generator::{Scenario, merge, remove_nulls};
@@ -89,6 +90,40 @@ pub fn compare(trial: &Trial) -> String {
     assert!(!tells_its_start || time_in("resumed") == time_in("branched"), "it started elsewhere");
     let change = if let [(name, _)] = changes[..] { name } else { "two things" };
     format!("{change} {}", if time_in("branched") > 0 { "from a checkpoint" } else { "from zero" })
+}
+
+/// The same for long streams, whose default window moves with an outage and with their length. Many outages come while the
+/// messages of a checkpoint are still under way.
+pub fn compare_streams(trial: &Trial) -> String {
+    let dice = &mut Dice::new(trial.seed, "what-if");
+    let end = trial.run("sequential", "--sequential").busy_until();
+    let cuts = [end / 8, end / 2, end / 2, end].map(|latest| dice.number(1..=latest));
+    for (name, chance) in [("old", 0.3), ("new", 0.9)] {
+        let mut keys = trial.scenario.keys.clone();
+        if dice.chance(chance) {
+            let longest_gap = dice.pick(&[1_500_000, 1_500_000, end / 8]);
+            let at = dice.pick(&cuts) + 300_000 + dice.number(0..=longest_gap);
+            let [at, repair_at] = [at, at + 5_000_000].map(picoseconds);
+            keys["faults"] = json!([{ "kind": "link-down", "random": 1, "at": at, "repair_at": repair_at }]);
+        }
+        if dice.chance(0.15) {
+            lengthen(dice, &mut keys, 0, &trial.scenario);
+        }
+        trial.write_variant(name, &keys);
+    }
+    let flags = format!(
+        "{} --keep-checkpoints --checkpoint-at {}",
+        any_flags(dice, ""),
+        cuts.map(picoseconds).join(",")
+    );
+    let old = trial.run_variant("old", "old", &flags, None);
+    assert_eq!(old.status, Some(0), "{}", old.stderr);
+    let reference = trial.run_reference("new");
+    let what_if = trial.run_variant("new", "what-if", &format!("--from old {}", any_flags(dice, "")), None);
+    assert_same_files(&what_if, &reference);
+    check_window(&reference);
+    let is_late = what_if.last_line("branched").is_some_and(|line| line["time_ps"].as_u64() > Some(0));
+    if is_late { "from a checkpoint" } else { "from zero" }.into()
 }
 
 /// Most are in the course of the traffic. Some are at the very time of a hello, and some after the run's end, which only
