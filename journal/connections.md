@@ -125,7 +125,7 @@ and goes back to it at the first answer. Connections still take turns, so a port
 
 A receiver takes packets in any order. It acknowledges a connection's first arrival, a marked packet, a copy, a packet that asks for it, the one that closes the last gap after
 one has asked, and otherwise once `ack_every` has come. It holds an acknowledgement for no more than twice the longer of R and S after the connection's latest packet, and for no more than half of `retransmit_after` − R in all. A packet asks if it is a message's last, a retransmission, or the last that its window or credit allows.
-An acknowledgement has the first missing number, a map of 64 packets, and the bytes that have arrived. A trimmed packet draws a negative acknowledgement at once, and is sent again ahead of new data.
+An acknowledgement has the first missing number, a map of 64 packets, and the bytes that have arrived. The map ends with the packet that it answers, unless it can begin after the first missing one. If that leaves out packets whose acknowledgement was held, that follows it. A trimmed packet draws a negative acknowledgement at once, and is sent again ahead of new data.
 A connection that has a timeout and may not send sends a *request*, which draws an acknowledgement and a grant. No connection gets more than 512 MiB past its first unacknowledged one.
 
 **`nscc`** has a window, which starts at `window` (default: 1.5 BR, and at least BR + 5M and BR + 16 KiB + M, with R rounded up by a sixteenth at most) and shrinks in proportion if a shorter round trip is seen.
@@ -141,7 +141,7 @@ A trim or a timeout takes its packet off the window. If less than an eighth of t
 
 **`rccc`** has credit. A connection starts with `window`, and loses what is left of that at its first answer. In a flood most of those first windows are trimmed, so four planes trim four times as much.
  Each packet asks for what the connection still has to send, divided by the connections of its class or a higher one that wait
-for its link. The receiver grants `grant_rate` of its bandwidth to those that ask, in turn. The highest class goes first, unless a packet of its last four windows was trimmed before the last hop. When none does, the others get up to `window` unasked, which is also how a connection that has stopped asking
+for its link. The receiver grants `grant_rate` of its bandwidth to those that ask, in turn. Classes share its grants by `router.class_weights`. Without those the highest goes first, unless a packet of its last four windows was trimmed before the last hop. When none does, the others get up to `window` unasked, which is also how a connection that has stopped asking
 comes to resend a trimmed packet. Each has one place in that idle line. With `fair_idle_line = false`, as in uet-htsim, it joins again each time that it has had all that it asked for, and keeps its places when it ends.
 A connection that has no credit to begin a message with asks for some at once. A connection that waits a whole timeout for a grant sends a request, in case one was lost, and is told the total of its grants.
 From the fourth request on it asks for what it needs, and waits twice as long after each that is answered. An answer to another request of its NIC's counts if it took over a timeout, since its own may be queued behind. Under `ecmp` a receiver grants each plane's link separately. Ports that lead to endpoints don't mark.
@@ -153,7 +153,7 @@ From the fourth request on it asks for what it needs, and waits twice as long af
 A receiver takes packets only in order, and acknowledges each with its mark. Others are dropped, and the first of them sends the connection back to the gap (go-back-N). There is no window below 512 MiB.
 
 With `recovery = "selective"`, as in IRN, a receiver takes packets in any order, and its acknowledgements have maps, as under `uet`. A packet is sent again as soon as a later one has arrived, unless spraying or the routing rule
-can reorder them; and otherwise after a trim or a timeout. A connection gets 1.5 BR past its first unacknowledged packet at most. `max_retries` is as under `uet`, and without PFC so is the timeout. PFC stays on by default.
+can reorder them; and otherwise after a trim or a timeout. A connection gets as many packets past its first unacknowledged one as there are full ones in 1.5 BR. `max_retries` is as under `uet`, and without PFC so is the timeout. PFC stays on by default.
 
 **`dcqcn`** paces a connection at a rate, which starts at the link's. From its first mark on:
 

@@ -32,7 +32,9 @@ pub mod worker;
 
 pub use diagnostic::Diagnostic;
 pub use ledger::{Digest, Ledger, Totals};
-pub use panics::{EnginePanic, HookPanic, catch_engine_panics, catch_hook_panics, on_poisoned_lock};
+pub use panics::{
+    EnginePanic, HookPanic, catch_engine_panics, catch_estimate_panics, catch_hook_panics, on_poisoned_lock,
+};
 pub use warpsim_catalog::{HostId, Owners, count_lps};
 pub use warpsim_partition::{self as partition, Load, Profile, Scaling, Traffic, round_trips_in_a_round};
 pub use wire::{Codec, Dictionary, Entry, Malformed};

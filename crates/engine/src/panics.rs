@@ -91,6 +91,12 @@ pub fn catch_hook_panics<T>(run: impl FnOnce() -> T) -> Result<T, HookPanic> {
     })
 }
 
+/// Runs a model's estimate, in which a panic or a limit is as in a handler.
+pub fn catch_estimate_panics<T>(estimate: impl FnOnce() -> Result<T, Impossible>) -> Result<T, Impossible> {
+    silence_model_panics();
+    catch("the estimate", estimate)?
+}
+
 /// Runs code of the model's, which is called `name` in the reason if it panics. A panic in a [`hook`] is let through.
 #[inline(always)]
 pub(crate) fn catch<T>(name: &'static str, call: impl FnOnce() -> T) -> Result<T, Impossible> {

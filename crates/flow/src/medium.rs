@@ -26,7 +26,8 @@ impl<'a> Medium<'a> {
 
     #[inline]
     pub fn schedule(&mut self, delay: Time, event: Event) {
-        let time = self.now.saturating_add(delay);
+        // Only "never" is beyond the end of time. Any other delay that gets there meets that limit.
+        let time = if delay == Time::MAX { delay } else { self.now + delay };
         self.outlasts_time |= time == Time::MAX;
         self.calendar.push(time, event);
     }

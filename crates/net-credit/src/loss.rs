@@ -8,7 +8,7 @@ use warpsim_net_design::wire::signal::{self, Loss};
 use warpsim_net_design::wire::transport_header::Departure;
 use warpsim_net_device::link_layer::loss::{count_drop, tell, tell_sender};
 use warpsim_net_device::out_of_band::{delay_ahead, idle_delay};
-use warpsim_net_figures::observation::DropSite;
+use warpsim_net_figures::observation::{DropSite, Observation};
 use warpsim_net_figures::traced::Transmission;
 use warpsim_net_topology::layout::placement::Node;
 use warpsim_net_topology::packet::{Header, Packet};
@@ -35,7 +35,7 @@ pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network
         tell(destination, Event::Signal(Signal::HeaderLoss { source, departure }), ahead, network, cx);
     }
     if packet.is_ack() {
-        return;
+        return cx.observe(Observation::OtherLost { time, site });
     }
     count_drop(Transmission { source, sequence, sent }, time, site, cx);
     if network.nic.is_none() && network.transport.has_few_retries() {

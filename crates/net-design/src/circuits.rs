@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use warpsim_model::{Context, Invalid, LpId, Model, Time};
 use warpsim_net_base::ids::{PortId, RouterId};
-use warpsim_net_base::scenario::keys::{HORIZON, Keys};
+use warpsim_net_base::scenario::keys::{Keys, LONGEST_DELAY};
 use warpsim_net_base::spans::is_within;
 use warpsim_net_topology::layout::placement::Placement;
 use warpsim_net_topology::topology::{Topology, cables};
@@ -21,6 +21,7 @@ type End = (LpId, PortId);
 #[derive(Default)]
 pub struct Circuits {
     ends: BTreeMap<End, Darkness>,
+    reconfigurations: Vec<Range<Time>>,
 }
 
 /// Of one end of a link.
@@ -57,12 +58,17 @@ impl Darkness {
 impl Circuits {
     pub fn new(given: &[Circuit], topology: &dyn Topology, placement: &Placement) -> Result<Self, Invalid> {
         let (mut ends, mut lit, mut settled_at) = (BTreeMap::new(), BTreeSet::new(), Time::ZERO);
+        let mut reconfigurations = Vec::new();
         let mut entries = Vec::from_iter(given.iter().enumerate());
         entries.sort_by_key(|(_, circuit)| circuit.at);
         for (number, circuit) in entries {
             let path = format!("circuits.{number}");
             let keys = Keys(&path);
-            let at = keys.within("at", circuit.at.unwrap_or_default(), Time::ZERO..=HORIZON)?;
+            let at = keys.within(
+                "at",
+                circuit.at.unwrap_or_default(),
+                Time::ZERO..=Time::MAX - LONGEST_DELAY * 2,
+            )?;
             if at < settled_at {
                 let problem = format!("at {at} the circuits before it are only just being set up");
                 return Err(keys.invalid(
@@ -80,9 +86,10 @@ impl Circuits {
                     ends.entry((placement.router_lp(router), port)).or_insert_with(|| Darkness::new(router));
                 if wanted.contains(end) { darkness.end(lit_at) } else { darkness.begin(at, drain) }
             }
+            reconfigurations.push(at..lit_at);
             (lit, settled_at) = (wanted, lit_at + Time(1));
         }
-        Ok(Self { ends })
+        Ok(Self { ends, reconfigurations })
     }
 
     /// Has the router that is starting look at its ports whenever it is to avoid others.
@@ -106,6 +113,22 @@ impl Circuits {
 
     pub fn is_dark(&self, end: End, time: Time) -> bool {
         self.ends.get(&end).is_some_and(|end| is_within(&end.dark, time))
+    }
+
+    /// For what begins at `start`: that time, unless a reconfiguration is under way, and then the end of each.
+    pub fn settled_times(&self, start: Time) -> impl Iterator<Item = Time> {
+        let later = self.reconfigurations.iter().filter(move |it| it.end > start);
+        let is_settled = later.clone().next().is_none_or(|next| next.start > start);
+        is_settled.then_some(start).into_iter().chain(later.map(|it| it.end))
+    }
+
+    /// When each end next goes dark from a `time` on, if it ever does. That is zero if it is dark then.
+    pub fn lit_until(&self, time: Time) -> BTreeMap<(RouterId, PortId), Time> {
+        let next = |(&(_, port), end): (&End, &Darkness)| {
+            let dark = end.dark.get(end.dark.partition_point(|dark| dark.end <= time))?;
+            Some(((end.router, port), if dark.start > time { dark.start } else { Time::ZERO }))
+        };
+        self.ends.iter().filter_map(next).collect()
     }
 
     pub fn is_avoided(&self, end: End, time: Time) -> bool {

@@ -8,6 +8,7 @@ use crate::scenario::{RouterKind, Scenario};
 use crate::switch::SwitchDesign;
 use crate::switch::features::Features;
 use crate::transports;
+use crate::weights::Weights;
 use crate::wire::frame::{Frame, Kind};
 
 pub struct Fabric {
@@ -51,6 +52,17 @@ impl Fabric {
             parts,
             inputs,
         )?;
+        let has_several_classes = parts.classes.iter().any(|&class| class != parts.classes[0]);
+        let weights = given.router.class_weights.as_ref().filter(|_| has_several_classes);
+        nic.class_weights = weights.map(|it| Weights::new(it, parts.classes)).transpose()?;
+        if weights.is_some() && parts.transport.has_telemetry {
+            let problem = format!(
+                "\"{}\" can't follow these: its telemetry tells of a whole link, and of no class's share",
+                nic.control_name
+            );
+            let fix = "leave them out, or choose another `transport.congestion_control`";
+            return Err(Invalid::new("router.class_weights", problem, fix));
+        }
         nic.fit_to_queues(
             switch.is_lossless(),
             parts.links.numbers().map(|link| switch.limits(link).queue_time),

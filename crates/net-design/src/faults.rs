@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
 use warpsim_net_base::ids::{EndpointId, PortId, RouterId};
-use warpsim_net_base::scenario::keys::{HORIZON, Keys};
+use warpsim_net_base::scenario::keys::Keys;
 use warpsim_net_base::spans::{coalesce, is_within};
 use warpsim_net_topology::layout::placement::{Node, Placement};
 use warpsim_net_topology::topology::{Topology, cables, far_end, wires};
@@ -81,7 +81,7 @@ impl Faults {
 
     /// The faults of an LP, in order.
     pub fn at(&self, lp: LpId) -> impl Iterator<Item = (Time, Fault)> {
-        let mine = (lp, Time::ZERO, Fault::Failure)..(lp, HORIZON, Fault::Failure);
+        let mine = (lp, Time::ZERO, Fault::Failure)..(lp, Time::MAX, Fault::Failure);
         self.events.range(mine).map(|&(_, at, fault)| (at, fault))
     }
 

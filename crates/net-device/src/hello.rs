@@ -13,7 +13,6 @@ use std::ops::DerefMut;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Context, Impossible, Portable, Time, impossible};
 use warpsim_net_base::ids::{PortId, RouterId};
-use warpsim_net_base::scenario::keys::HORIZON;
 use warpsim_net_design::Network;
 use warpsim_net_design::hello_rounds::slower_direction;
 use warpsim_net_design::router::Hello;
@@ -99,9 +98,7 @@ impl HelloState {
         if is_any_silent {
             cx.schedule(hello.lead, Event::HelloTimer);
         }
-        if time < HORIZON {
-            cx.schedule(hello.every, Event::HelloTimer);
-        }
+        cx.schedule(hello.every, Event::HelloTimer);
     }
 
     pub fn on_greeting(

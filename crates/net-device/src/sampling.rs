@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use warpsim_model::{Context, Packed};
-use warpsim_net_base::scenario::keys::HORIZON;
 use warpsim_net_design::Network;
 use warpsim_net_design::probe::Target;
 use warpsim_net_design::wire::event::Event;
@@ -69,9 +68,7 @@ pub fn on_timer<D: AnyDevice>(
             }
         }
     }
-    if time < HORIZON {
-        cx.schedule(design.every, Event::Probe { probe, sent: Packed::split(sent) });
-    }
+    cx.schedule(design.every, Event::Probe { probe, sent: Packed::split(sent) });
 }
 
 /// The sums over a pair's connections in one class, and their longest round trip.

@@ -427,9 +427,6 @@ impl Port {
     /// Drops a frame for which its queue has no room.
     #[cold]
     pub fn tail_drop(&self, frame: &Frame, network: &Network, cx: &mut Context) {
-        if !frame.is_counted() {
-            cx.observe(Observation::ControlDropped);
-        }
         drop_frame(frame, cx.now(), DropSite::Queue(self.peer.lp(), self.peer_port), network, cx);
     }
 }
@@ -442,6 +439,8 @@ pub fn drop_frame(frame: &Frame, time: Time, site: DropSite, network: &Network, 
     if frame.is_counted() {
         let packet = Transmission { source: frame.source(), sequence: frame.sequence, sent: frame.sent() };
         loss::count_drop(packet, time, site, cx);
+    } else {
+        cx.observe(Observation::OtherLost { time, site });
     }
 }
 

@@ -11,6 +11,7 @@ mod deadlock;
 pub mod event_estimate;
 pub mod inventory;
 mod late_faults;
+mod loss_causes;
 pub mod losses;
 pub mod means;
 pub mod observation;

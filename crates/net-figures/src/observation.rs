@@ -1,8 +1,10 @@
 //! What handlers see happen.
 
-use warpsim_model::{Bytes, LpId, Portable, Time};
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Impossible, LpId, Portable, Time};
 use warpsim_net_base::ids::{EndpointId, EntryId, PortId};
 use warpsim_net_base::link::LinkKind;
+use warpsim_net_design::wire::MOST_HOPS;
 use warpsim_net_design::wire::event::Manifest;
 use warpsim_net_design::wire::reduction::PieceId;
 use warpsim_net_topology::packet::Leg;
@@ -35,18 +37,30 @@ pub enum Observation {
         of: Deliveries,
     },
     Dropped(Time),
+    /// The same at a receiver, which under go-back-N has no use for one that is out of order.
+    Discarded(Time),
     /// That is settled `now`, and happens at a later `time`.
     DropBooked {
         now: Time,
         time: Time,
     },
-    /// Which packet that was, if it did not reach its receiver, and where. It counts for nothing in the results.
+    /// Which packet that was, if it did not reach its receiver, and where.
     Lost {
         packet: Transmission,
         time: Time,
         site: DropSite,
     },
-    /// Nor do these three.
+    /// The same of a control packet, or a reduction's.
+    OtherLost {
+        time: Time,
+        site: DropSite,
+    },
+    /// A switch has trimmed a packet of a `class`.
+    Overflowed {
+        class: u8,
+        behind: Rival,
+    },
+    /// These three count for nothing in the results.
     FlitSent(SentFlit),
     PieceQueued(PieceId),
     PieceSent(SentPiece),
@@ -55,8 +69,6 @@ pub enum Observation {
         far_end: (LpId, PortId),
         took: Time,
     },
-    /// An acknowledgement, a request or a grant found a switch's control queue full.
-    ControlDropped,
     /// A router had no path for a packet of any kind, and so booked no link for it.
     Stranded(Time),
     /// A packet arrived for the first time.
@@ -139,6 +151,26 @@ pub enum DropSite {
     /// The queue for that link.
     Queue(LpId, PortId),
     NoPath,
+}
+
+/// What had the link of a queue that overflowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
+pub enum Rival {
+    /// Data that does not always go first.
+    Data,
+    /// A backlog of trimmed headers and other control packets.
+    Control,
+    /// This class, which always goes first.
+    HigherClass(u8),
+}
+
+/// For a packet that has come to its endpoint with this count of `hops`.
+#[inline(always)]
+pub fn check_hops(hops: u16) -> Result<(), Impossible> {
+    if hops > MOST_HOPS {
+        return Err(Impossible::limit(format_args!("{MOST_HOPS} routers on one packet's path")));
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug, Portable)]

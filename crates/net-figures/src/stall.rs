@@ -14,6 +14,8 @@ pub struct WindowStall {
     pub(crate) round_trip: Time,
     pub(crate) hops: u16,
     pub(crate) flow: [EndpointId; 2],
+    /// How many times their size its packets took up of the window, rounded.
+    pub(crate) overcharge: u16,
 }
 
 impl WindowStall {
@@ -24,12 +26,14 @@ impl WindowStall {
             round_trip: now - ack.transmission,
             hops: ack.hops,
             flow: [ack.destination, ack.source],
+            overcharge: 1,
         }
     }
 
     /// One of so long a `duration`, that an Ethernet `answer` has ended.
-    pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time) -> Self {
-        Self { duration, round_trip, hops: answer.hops(), flow: [answer.destination(), answer.source()] }
+    pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time, overcharge: f32) -> Self {
+        let flow = [answer.destination(), answer.source()];
+        Self { duration, round_trip, hops: answer.hops(), flow, overcharge: overcharge.round() as u16 }
     }
 }
 

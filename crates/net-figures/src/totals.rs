@@ -14,7 +14,8 @@ use crate::backlog::BacklogTally;
 use crate::bottleneck::BottleneckTally;
 use crate::credits::AuditTally;
 use crate::deadlock::WaitTally;
-use crate::observation::{Deliveries, Delivery, Observation};
+use crate::loss_causes::LossTally;
+use crate::observation::{Deliveries, Delivery, DropSite, Observation};
 use crate::records;
 use crate::series::{self, SampleTally};
 use crate::window_stalls::StallTally;
@@ -44,8 +45,7 @@ statistics! {
         pub(crate) duplicates: Sum,
         pub(crate) reordered: Sum,
         pub(crate) link_replays: Sum,
-        /// Acknowledgements, requests and grants that found a switch's control queue full.
-        pub(crate) control_dropped: Sum,
+        pub(crate) losses: LossTally,
         /// Delivered by way of a waypoint, and round dead links.
         pub(crate) indirect: Sum,
         pub(crate) detoured: Sum,
@@ -221,13 +221,17 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             of.latency_sum.into(),
         ),
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::Discarded(time) => {
+            totals.sample(time, network).dropped += 1;
+            totals.losses.add_discarded();
+        }
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
-        Observation::Lost { .. }
-        | Observation::FlitSent(_)
-        | Observation::PieceQueued(_)
-        | Observation::PieceSent(_) => {}
-        Observation::ControlDropped => totals.control_dropped += 1,
+        Observation::Lost { time, site, .. } => totals.losses.add(site, time, network),
+        Observation::OtherLost { site: DropSite::Queue(..), .. } => totals.losses.control_dropped += 1,
+        Observation::OtherLost { time, site } => totals.losses.add(site, time, network),
+        Observation::Overflowed { class, behind } => *totals.losses.trims.at((class, behind)) += 1,
+        Observation::FlitSent(_) | Observation::PieceQueued(_) | Observation::PieceSent(_) => {}
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Replayed { .. } => totals.link_replays += 1,
         Observation::Duplicate => totals.duplicates += 1,

@@ -42,22 +42,23 @@ pub fn all(
     } else if window_limited.is_some() {
         Some("The transport's window is too small for this load: raise `transport.window`.".to_owned())
     } else {
-        (packets.dropped as f64 > TOLERANCE * packets.sent as f64)
-            .then(|| format!("Many packets were lost, since {}.", losses::cause(end, network)))
+        let are_many = packets.dropped as f64 > TOLERANCE * packets.sent as f64;
+        let cause = are_many.then(|| losses::cause(&totals.losses, network)).flatten();
+        cause.map(|cause| format!("Many packets were lost, since {cause}."))
     };
     let mut warnings = network.warnings();
     warnings.extend(network.routing.channels.warning(totals.channels_needed));
     warnings.extend(window_limited);
     warnings.extend(buffer_limited);
     warnings.extend(retransmissions::warning(packets, totals, end, network));
-    warnings.extend(retransmissions::collapse(totals.trimmed_out, network));
+    warnings.extend(retransmissions::collapse(totals, network));
     match ending {
         // The slowest messages have yet to arrive, so there is no telling a trend.
         Ending::Partial => return warnings,
         // No choice of window or load mends a deadlock, and the outcome has said all that matters.
         Ending::Deadlocked => {}
         Ending::Drained { hangs } => {
-            warnings.extend(losses::gave_up(totals, hangs, end, network));
+            warnings.extend(losses::gave_up(totals, hangs, network));
             let growth = Growth::find(totals, network);
             warnings.extend(steadiness::warning(growth.as_ref(), cause.as_deref(), totals, network));
             let overload = growth.filter(|growth| growth.verdict == Verdict::Overloaded);

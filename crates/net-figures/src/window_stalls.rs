@@ -99,6 +99,7 @@ statistics! {
         picoseconds: Sum<u128>,
         /// The source and destination of one of them, whose path stands for all.
         flow: Max<[EndpointId; 2]>,
+        overcharge: Max<u16>,
     }
 }
 
@@ -118,6 +119,7 @@ impl StallTally {
         let class = self.classes.at(stall.class());
         class.picoseconds += u128::from(stall.duration.0);
         class.flow.record(stall.flow);
+        class.overcharge.record(stall.overcharge);
     }
 
     /// Once the run has ended: adds what one sender has seen.
@@ -142,8 +144,9 @@ impl Stalls {
         network: &Network,
     ) -> Option<Warning> {
         let (mut lost, mut longest, mut needed, mut full) = (0.0, Time::ZERO, 0, 0);
+        let mut counting = "";
         let has_room = has_time_to_spare(bottleneck, last_delivery, network);
-        for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
+        for (class, &ClassTotals { picoseconds, flow, overcharge }) in &self.classes {
             if class.is_due_to_window(flow, network)
                 || has_room && StallClass::is_short_of_the_path(flow, network)
             {
@@ -151,7 +154,11 @@ impl Stalls {
                 lost += picoseconds as f64;
                 full = full.max(network.window_of(flow[0]));
                 longest = longest.max(class.round_trip);
-                needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
+                let under_way = link.bytes_in(class.round_trip) * u64::from(network.placement.planes);
+                needed = needed.max(under_way * u64::from(overcharge));
+                if overcharge > 1 {
+                    counting = " in which a short packet counts as a full one,";
+                }
             }
         }
         if is_at_link_speed(longest, bottleneck, last_delivery, network) {
@@ -173,7 +180,7 @@ impl Stalls {
         Some(Warning {
             code: "window_limited",
             text: format!(
-                "{who} with a full window of {}, waiting for acknowledgements while the network had room. To cover a \
+                "{who} with a full window of {},{counting} waiting for acknowledgements while the network had room. To cover a \
                  round trip of {}, set `transport.window` to {} or more. Only that run can tell whether it is faster or slower.",
                 Bytes(full),
                 roughly(longest.0 as f64),

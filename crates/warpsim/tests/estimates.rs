@@ -335,3 +335,17 @@ fn what_flows_know_little_of_gets_a_warning() {
         assert_eq!(design.estimate()["ranks_designs"], codes != ["dcqcn"]);
     }
 }
+
+#[test]
+fn an_estimate_that_passes_the_end_of_time_says_that_it_has_met_a_limit() {
+    let job = |nth: u32| {
+        let after = nth.checked_sub(1).map_or(String::new(), |last| format!(", after = 'j{last}'"));
+        format!(
+            "{{ kind = 'allreduce', size = '1KiB', iterations = 19, compute = '3600s', name = 'j{nth}'{after} }}"
+        )
+    };
+    let traffic = format!("traffic = [{}]", Vec::from_iter((0..280).map(job)).join(", "));
+    let run = Design::new(&[&traffic]).program().run(FLOW);
+    assert_eq!(run.status, Some(1), "{}", run.stderr);
+    assert!(run.stderr.contains("limit") && !run.stderr.contains("panicked"), "{}", run.stderr);
+}

@@ -38,7 +38,8 @@ use serde_json::Value;
 use settings::Settings;
 pub use source::Source;
 use warpsim_model::{
-    Bytes, Estimator, FromScenario, Inputs, Invalid, Malformed, Model, ModelUser, Screening, Summary,
+    Bytes, Estimator, FromScenario, Impossible, Inputs, Invalid, Malformed, Model, ModelUser, Screening,
+    Summary,
 };
 use warpsim_runtime::{Job, Simulation};
 
@@ -306,7 +307,14 @@ impl Scenario {
 
     /// Its flow estimate, once it has passed the [screening](Self::screen).
     pub fn estimate(&self) -> Result<Summary, Failure> {
-        self.estimator()?.estimate().while_("estimating")
+        let estimator = self.estimator()?;
+        match warpsim_engine::catch_estimate_panics(|| estimator.estimate()) {
+            Err(limit) if Impossible::is_limit(&limit.to_string()) => Err(Failure::Other(miette::miette!(
+                "{limit}. That is a limit of the simulator and no fault of the design, and there is no estimate. \
+                 Change the workload or its delays"
+            ))),
+            estimate => estimate.while_("estimating"),
+        }
     }
 
     /// See [`Estimator::blank`].

@@ -8,9 +8,6 @@ use warpsim_model::{Invalid, LpId, Time};
 /// The longest that any one delay may be: an hour. Thousands of them fit in virtual time.
 pub const LONGEST_DELAY: Time = Time::from_ns(3_600_000_000_000);
 
-/// No run gets this far: about 53 days.
-pub const HORIZON: Time = Time(1 << 62);
-
 /// Checks the values in one table of a scenario. A value that is `None` is reported as missing.
 #[derive(Clone, Copy)]
 pub struct Keys<'a>(

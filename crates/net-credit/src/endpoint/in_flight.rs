@@ -9,7 +9,6 @@ use std::num::NonZero;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_at, prefetch_one};
 use warpsim_net_base::containers::capacity::ReleaseSpare;
-use warpsim_net_base::scenario::keys::HORIZON;
 use warpsim_net_design::transport::{Transport, WATCHED_TRANSMISSIONS};
 use warpsim_net_device::outgoing::Piece;
 use warpsim_net_topology::packet::Header;
@@ -292,9 +291,7 @@ impl InFlight {
         while let Some(&(deadline, sequence)) = recovery.deadlines.first() {
             match recovery.unsettled.get(&sequence) {
                 Some(_) if deadline > now => break,
-                Some(overdue) if overdue.retries < transport.max_retries && now < HORIZON => {
-                    recovery.due.push_back(sequence)
-                }
+                Some(overdue) if overdue.retries < transport.max_retries => recovery.due.push_back(sequence),
                 Some(&Overdue { piece, losses, .. }) => {
                     recovery.unsettled.remove(&sequence);
                     let is_in_doubt = transport.has_few_retries() || recovery.has_had_late_answer;

@@ -22,7 +22,7 @@ use warpsim_net_design::Network;
 use warpsim_net_design::wire::credit_signal::Signal;
 use warpsim_net_design::wire::event::{Announcement, Event, Fault, Manifest};
 use warpsim_net_device::host::HostState;
-use warpsim_net_figures::observation::{Delivery, Message, Observation};
+use warpsim_net_figures::observation::{Delivery, Message, Observation, check_hops};
 use warpsim_net_topology::packet::Packet;
 use warpsim_net_workload::traffic::Tally;
 
@@ -182,6 +182,7 @@ impl<N: AnyNic> Endpoint<N> {
         if progress.is_early {
             cx.observe(Observation::Reordered);
         }
+        check_hops(packet.hops)?;
         self.host.bytes_received += u64::from(packet.payload());
         let port = self.nic.ports().nth({ packet.input }.index());
         cx.observe(Observation::Delivered(Delivery {

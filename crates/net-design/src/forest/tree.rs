@@ -3,10 +3,13 @@
 //! Each rank's switch joins the tree at the nearest place on a shortest path to the first rank's, by the links that the fewest
 //! other trees use. The first ranks may so leave a later one only a busy link. Then further trees are tried, each avoiding the links of
 //! those before it, and the one whose busiest link has the fewest trees is kept. The root is then the tree's centre.
+//!
+//! Among circuits it takes only the links that stay lit for as long as any tree can. A path is then the shortest over those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
+use warpsim_model::Time;
 use warpsim_net_base::ids::{PortId, RouterId};
 use warpsim_net_topology::topology::{Topology, Trip};
 
@@ -37,11 +40,31 @@ type Uses = HashMap<(RouterId, PortId), u32>;
 pub struct Planner<'a> {
     topology: &'a dyn Topology,
     uses: Uses,
+    /// The ports that the present tree must do without.
+    dark: BTreeSet<(RouterId, PortId)>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(topology: &'a dyn Topology) -> Self {
-        Self { topology, uses: HashMap::default() }
+        Self { topology, uses: HashMap::default(), dark: BTreeSet::new() }
+    }
+
+    /// Keeps the next tree to the links that join these switches for longest, where ports are `lit_until` some times. Returns
+    /// until when that is.
+    pub fn keep_to_lit(
+        &mut self,
+        homes: &[RouterId],
+        lit_until: &BTreeMap<(RouterId, PortId), Time>,
+    ) -> Time {
+        let times = BTreeSet::from_iter(lit_until.values().copied().chain([Time::ZERO, Time::MAX]));
+        let times = Vec::from_iter(times);
+        let dark_before = |time| lit_until.iter().filter(move |it| *it.1 < time).map(|it| *it.0).collect();
+        let lasting = times[1..].partition_point(|&time| {
+            self.dark = dark_before(time);
+            self.grow(homes, &Uses::default()).is_ok()
+        });
+        self.dark = dark_before(times[lasting]);
+        times[lasting]
     }
 
     /// The tree for ranks at these switches. It fails with a rank that has no path to the first.
@@ -71,7 +94,13 @@ impl<'a> Planner<'a> {
         let mut tree = Neighbours::from_iter([(homes[0], Vec::new())]);
         for (rank, &home) in homes.iter().enumerate() {
             let trip = Trip { at: home, to: homes[0], salt: 0 };
-            for (router, port) in self.way_into(&tree, trip, tried).ok_or(rank)? {
+            let shortest = |at| Vec::from_iter(self.topology.next_hops(Trip { at, ..trip }).iter());
+            let any = |at| Vec::from_iter((0..self.topology.ports(at)).map(PortId));
+            let round_the_dark =
+                || (!self.dark.is_empty()).then(|| self.way_into(&tree, home, any, tried))?;
+            for (router, port) in
+                self.way_into(&tree, home, shortest, tried).or_else(round_the_dark).ok_or(rank)?
+            {
                 let wire = self.topology.wire(router, port).ok_or(rank)?;
                 for (from, port, to) in [(router, port, wire.router), (wire.router, wire.port, router)] {
                     tree.entry(from).or_default().push((port, to));
@@ -81,9 +110,17 @@ impl<'a> Planner<'a> {
         Ok(tree)
     }
 
-    fn way_into(&self, tree: &Neighbours, trip: Trip, tried: &Uses) -> Option<Path> {
+    /// From a switch, by the `ports` that each may take.
+    fn way_into(
+        &self,
+        tree: &Neighbours,
+        from: RouterId,
+        ports: impl Fn(RouterId) -> Vec<PortId>,
+        tried: &Uses,
+    ) -> Option<Path> {
         // For each switch that is so many links on: the least use of a way there, and that way's last link.
-        let mut levels = vec![BTreeMap::from([(trip.at, (0, None))])];
+        let mut levels = vec![BTreeMap::from([(from, (0, None))])];
+        let mut reached = BTreeSet::new();
         loop {
             let level = levels.last().filter(|level| !level.is_empty())?;
             let joins = level.iter().filter(|(router, _)| tree.contains_key(router));
@@ -94,11 +131,16 @@ impl<'a> Planner<'a> {
                 return Some(levels.iter().rev().map_while(back).collect());
             }
             let mut next = BTreeMap::new();
+            reached.extend(level.keys().copied());
             for (&at, &(uses, _)) in level {
-                for port in self.topology.next_hops(Trip { at, ..trip }).iter() {
+                for port in ports(at).into_iter().filter(|&port| !self.dark.contains(&(at, port))) {
+                    let Some(wire) = self.topology.wire(at, port).filter(|it| !reached.contains(&it.router))
+                    else {
+                        continue;
+                    };
                     let more: u32 = [&self.uses, tried].iter().filter_map(|it| it.get(&(at, port))).sum();
                     let way = (uses.saturating_add(more), Some((at, port)));
-                    let best = next.entry(self.topology.wire(at, port)?.router).or_insert(way);
+                    let best = next.entry(wire.router).or_insert(way);
                     *best = way.min(*best);
                 }
             }

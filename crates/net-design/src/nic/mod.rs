@@ -21,6 +21,7 @@ use crate::scenario::{Connections, RouterKind, Scenario};
 use crate::switch::features::Features;
 use crate::transport::{DEFAULT_RETRIES, LOSSLESS_TIMEOUT};
 use crate::transports::{Retransmission, TransportProtocol};
+use crate::weights::Weights;
 use crate::wire::frame::Frame;
 
 const KEYS: Keys = Keys("transport");
@@ -76,6 +77,10 @@ pub struct NicDesign {
     /// How far any connection may get past its first unacknowledged packet, so that no count of bytes wraps round.
     pub span: u32,
     pub ack_bytes: u32,
+    /// Whether a connection's window is a number of packets, however short they are, as under IRN.
+    pub counts_packets: bool,
+    /// `router.class_weights`, if several classes have traffic. A receiver's grants follow them.
+    pub class_weights: Option<Weights>,
     /// Whether the fabric holds packets back, and drops none for want of room.
     pub is_lossless: bool,
     expects_lossless_fabric: bool,
@@ -262,6 +267,8 @@ impl NicDesign {
             control_weight: KEYS.within("control_weight", control_weight, 1..=u32::MAX.into())? as u32,
             span: LARGEST_WINDOW.0 as u32 / packet,
             ack_bytes,
+            counts_packets: keeps_within_window,
+            class_weights: None,
             is_lossless: true,
             expects_lossless_fabric: transport.expects_lossless_fabric(),
             paths,

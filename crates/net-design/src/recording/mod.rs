@@ -16,7 +16,7 @@ const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 pub struct Recording {
     pub window: Window,
     pub choice: Choice,
-    /// When each first does anything, unless it follows another.
+    /// When the bulk of each entry begins, unless it follows another.
     beginnings: Vec<Option<Time>>,
     /// The words of the tables' `name` column, if any entry has a name.
     pub names: Option<&'static [&'static str]>,
@@ -75,11 +75,13 @@ impl Recording {
         let word = |name: &Option<String>| &*name.clone().unwrap_or_default().leak();
         self.names =
             names.iter().any(Option::is_some).then(|| &*Vec::from_iter(names.iter().map(word)).leak());
-        let beginnings = traffic.iter().zip(scopes).map(|(pattern, scope)| {
-            scope.after.is_none().then(|| scope.start.saturating_add(pattern.lead_time()))
-        });
-        self.beginnings = beginnings.collect();
-        let start = self.beginnings.iter().flatten().copied().min().unwrap_or_default();
+        let beginnings = |lead_time: fn(&dyn AnyPattern) -> Time| {
+            traffic.iter().zip(scopes).map(move |(pattern, scope)| {
+                scope.after.is_none().then(|| scope.start.saturating_add(lead_time(&**pattern)))
+            })
+        };
+        self.beginnings = beginnings(|pattern| pattern.lead_time_of_bulk()).collect();
+        let start = beginnings(|pattern| pattern.lead_time()).flatten().min().unwrap_or_default();
         let steady = Window::steady(traffic);
         (self.window, self.choice) = match self.choice {
             Choice::Given => return,

@@ -470,7 +470,8 @@ impl Pfc {
         let needs = |out: &Link, back: &Link| {
             let crossings = out.latency + back.latency + out.delay + parts.router[out.near].delay;
             let bytes = back.bytes_in(out.time_for(packet) + out.time_for(pause_frame) + crossings);
-            (bytes + u64::from(packet) + 1).min(LARGEST_BUFFER.0) as u32
+            // An input that comes to hold so much meets a limit of the simulator.
+            bytes.saturating_add(u64::from(packet) + 1).try_into().unwrap_or(u32::MAX)
         };
         let mut needed = Vec::from_iter(kinds.iter().map(|link| needs(link, link)));
         let topology = parts.topology;

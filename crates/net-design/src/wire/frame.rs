@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::mem::offset_of;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Header, Portable, Time};
@@ -29,7 +30,7 @@ pub struct Frame {
     time_or_map: u64,
     /// The data packet that it is or that it answers, by its place among all the packets of its sender.
     pub sequence: u32,
-    /// A running count of bytes, which wraps round.
+    /// A running count of bytes, which wraps round; or a [long](DISTANT) distance.
     running_total: u32,
     /// What switches hash, together with its two ends.
     pub entropy: u16,
@@ -57,8 +58,10 @@ const ID_MASK: u32 = (1 << ID_BITS) - 1;
 const KIND_MASK: u32 = 0b111 << ID_BITS;
 const CLASS_SHIFT: u32 = ID_BITS + 3;
 const LEG_SHIFT: u32 = ID_BITS + 6;
-/// It stands in an acknowledgement for the distance to its cumulative number.
+/// These stand in an acknowledgement for the distance to its cumulative number. One that is too `DISTANT` for its field takes the
+/// place of the count of bytes.
 const WHOLE_PART: i16 = i16::MAX;
+const DISTANT: i16 = i16::MIN;
 
 /// All kinds but `Data` are control packets, which go ahead of data and are never paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,12 +170,18 @@ impl Frame {
     }
 
     /// Fills in the answer to a `packet`: all packets before `cumulative` have come, and so many `bytes` in all.
-    /// A cumulative number that is too far from it is understated, and later answers make up for that.
     #[inline]
     pub fn set_acknowledged(&mut self, packet: u32, cumulative: u32, bytes: u32) {
-        let ahead =
-            (i64::from(cumulative) - i64::from(packet)).clamp(i16::MIN.into(), (WHOLE_PART - 1).into());
-        (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
+        let ahead = serial_difference(cumulative, packet);
+        let is_near = i32::from(DISTANT) < ahead && ahead < WHOLE_PART.into();
+        (self.payload_or_offset, self.running_total) =
+            if is_near { (ahead as u16, bytes) } else { (DISTANT as u16, ahead as u32) };
+    }
+
+    /// Those bytes, unless it has had no room for them.
+    #[inline]
+    pub fn acknowledged_bytes(&self) -> Option<u32> {
+        (self.payload_or_offset != DISTANT as u16).then_some(self.running_total)
     }
 
     /// Makes an acknowledgement say only that all of its packet's part has come, and all earlier ones.
@@ -368,7 +377,7 @@ impl Frame {
     #[inline]
     pub fn cumulative(&self, packet: u32) -> u32 {
         match self.payload_or_offset as i16 {
-            i16::MIN => 0,
+            DISTANT => packet.wrapping_add(self.running_total),
             ahead => packet.wrapping_add_signed(ahead.into()),
         }
     }
@@ -376,10 +385,7 @@ impl Frame {
     /// The packet number at which the map in the selective acknowledgement of a `packet` begins.
     #[inline]
     pub fn map_start(&self, packet: u32) -> u32 {
-        if self.has(Flag::Marked) || self.has(Flag::AsksForAck) {
-            return packet;
-        }
-        packet.saturating_sub(u64::BITS - 1).max(self.cumulative(packet).saturating_add(1))
+        mapped(packet, self.cumulative(packet)).start
     }
 
     /// A bit for each of the 64 packets from there on that has arrived.
@@ -514,6 +520,13 @@ impl AnyPacket for Frame {
     }
 }
 
+/// The packets that the map in the selective acknowledgement of a `packet` tells of, if the `cumulative` one is missing.
+#[inline]
+pub fn mapped(packet: u32, cumulative: u32) -> Range<u32> {
+    let start = packet.saturating_sub(u64::BITS - 1).max(cumulative.saturating_add(1));
+    start..start.saturating_add(u64::BITS)
+}
+
 /// By how much one running total is ahead of another, which is negative if it is behind.
 #[inline]
 pub fn serial_difference(total: u32, other: u32) -> i32 {
@@ -527,13 +540,31 @@ impl fmt::Debug for Frame {
             Kind::Data => write!(f, "packet {sequence} of {}B", self.payload()),
             Kind::Trimmed => write!(f, "trimmed packet {sequence}"),
             Kind::Request => write!(f, "request about packet {sequence}"),
-            Kind::Ack => {
-                write!(f, "acknowledgement of packet {sequence} and {}B in all", self.running_total())
-            }
+            Kind::Ack => match self.acknowledged_bytes() {
+                Some(bytes) => write!(f, "acknowledgement of packet {sequence} and {bytes}B in all"),
+                None => write!(f, "acknowledgement of packet {sequence}"),
+            },
             Kind::Nack => write!(f, "negative acknowledgement of packet {sequence}"),
             Kind::Grant => write!(f, "grant of {}B in all", self.running_total()),
         }?;
         let mark = if self.has(Flag::Marked) { ", marked" } else { "" };
         write!(f, " from {:?} to {:?}, entropy {entropy}{mark}", self.source(), self.destination())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_names_its_cumulative_number_at_any_distance() {
+        let packet: u32 = 1 << 31;
+        for distance in (0..30).flat_map(|bits| (1 << bits) - 2..(1 << bits) + 2).flat_map(|it| [it, -it]) {
+            let mut answer = Frame::new(Kind::Nack, [EndpointId(0); 2], 0, 0);
+            let cumulative = packet.wrapping_add_signed(distance);
+            answer.set_acknowledged(packet, cumulative, 7);
+            assert!(answer.cumulative(packet) == cumulative && !answer.is_for_whole_part(), "{distance}");
+            assert!(answer.acknowledged_bytes().is_none_or(|bytes| bytes == 7), "{distance}");
+        }
     }
 }

@@ -10,3 +10,6 @@ pub mod signal;
 pub mod telemetry;
 pub mod transfer;
 pub mod transport_header;
+
+/// The most routers that a packet can count. Its count stays at one more.
+pub const MOST_HOPS: u16 = u16::MAX - 1;

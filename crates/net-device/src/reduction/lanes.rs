@@ -168,6 +168,9 @@ impl<D: Lender> Outlet<'_, '_, D> {
         if piece.retries == 0 && matches!(network.placement.node(cx.me()), Node::Endpoint(_)) {
             cx.observe(Observation::Sent { time: cx.now(), retry: false });
         }
+        if !gets_across {
+            cx.observe(Observation::OtherLost { time: start, site: end.drop_site() });
+        }
         if gets_across {
             let delay = if end.far == Far::Router { link.delay } else { Time::ZERO };
             let arrival = Signal::Arrival(Piece { port: end.peer_port, retries: 0, ..piece });

@@ -45,6 +45,13 @@ impl GoBackN {
     ) -> Result<Feedback, Impossible> {
         let (cumulative, before) = (ack.cumulative(packet), progress.arrived_bytes);
         ensure!(cumulative <= progress.unsent, "a packet is acknowledged that has not been sent");
+        self.acknowledge_before(cumulative, progress, queue, now);
+        let round_trip = (!ack.has(Flag::Probe)).then(|| now - ack.sent());
+        Ok(Feedback { bytes: progress.arrived_bytes - before, round_trip })
+    }
+
+    #[inline(always)]
+    fn acknowledge_before(&mut self, cumulative: u32, progress: &mut Progress, queue: &SendQueue, now: Time) {
         if cumulative > progress.unacknowledged {
             (progress.unacknowledged, progress.arrived_bytes) = (cumulative, queue.bytes_before(cumulative));
             if cumulative > progress.next {
@@ -52,13 +59,18 @@ impl GoBackN {
             }
             (self.since, self.timeouts, self.extra_tries, self.is_watching) = (now, 0, 0, false);
         }
-        let round_trip = (!ack.has(Flag::Probe)).then(|| now - ack.sent());
-        Ok(Feedback { bytes: progress.arrived_bytes - before, round_trip })
     }
 
-    /// Goes back to the `packet` that the receiver expects, unless that is acknowledged or due to be sent anyway.
-    pub fn on_nack(packet: u32, progress: &mut Progress, queue: &mut SendQueue) -> Option<Feedback> {
+    /// Goes back to the `packet` that the receiver expects, unless that is acknowledged or due to be sent anyway. All before it have come.
+    pub fn on_nack(
+        &mut self,
+        packet: u32,
+        progress: &mut Progress,
+        queue: &mut SendQueue,
+        now: Time,
+    ) -> Option<Feedback> {
         (progress.unacknowledged..progress.next).contains(&packet).then(|| {
+            self.acknowledge_before(packet, progress, queue, now);
             (progress.next, progress.sent_bytes) = (packet, queue.bytes_before(packet));
             Feedback { bytes: queue.packet(packet).bytes.into(), round_trip: None }
         })

@@ -1,5 +1,7 @@
 //! A busy connection at its receiver, and the answers that its packets draw.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 use warpsim_net_base::ids::{EndpointId, PortId};
@@ -8,7 +10,7 @@ use warpsim_net_design::nic::{NicDesign, ProfileId};
 use warpsim_net_design::part::Lane;
 use warpsim_net_design::path::Way;
 use warpsim_net_design::wire::event::Manifest;
-use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
+use warpsim_net_design::wire::frame::{Flag, Frame, Kind, mapped};
 use warpsim_net_device::timer::next_check;
 use warpsim_net_topology::packet::Leg;
 
@@ -90,12 +92,15 @@ impl Expected {
     }
 }
 
-/// An acknowledgement that waits for more packets to cover.
+/// An acknowledgement that waits for more packets to cover. Those of them that are beyond a gap fit in one map.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
 struct HeldAck {
-    /// Of the latest packet.
+    /// Of the highest packet.
     sequence: u32,
     packet: u32,
+    /// The lowest that was beyond a gap when it came.
+    lowest_early: Option<NonZeroU32>,
+    /// Of the latest packet.
     entropy: u16,
     plane: PortId,
     /// When the first and the latest came.
@@ -240,7 +245,7 @@ impl Incoming {
         let answer = match design.is_selective {
             true if is_missing => Some(Kind::Nack),
             true if kind != Kind::Data && frame.asks_only_for_grants() && !self.is_complete() => None,
-            true if self.is_ack_due(frame, reception, design) => Some(Kind::Ack),
+            true if self.is_ack_due(frame, reception, design) || !self.can_hold(packet) => Some(Kind::Ack),
             true => {
                 self.hold(frame, packet, now);
                 None
@@ -305,8 +310,54 @@ impl Incoming {
 
     #[inline(always)]
     fn hold(&mut self, frame: &Frame, packet: u32, now: Time) {
-        let (sequence, entropy, plane) = (frame.sequence, frame.entropy, frame.input);
-        self.held = HeldAck { sequence, packet, entropy, plane, latest: now, ..self.held };
+        let held = &mut self.held;
+        (held.entropy, held.plane, held.latest) = (frame.entropy, frame.input, now);
+        if packet >= held.packet {
+            (held.sequence, held.packet) = (frame.sequence, packet);
+        }
+        if packet > self.received.cumulative {
+            held.lowest_early = NonZeroU32::new(held.lowest_early.map_or(packet, |it| packet.min(it.get())));
+        }
+    }
+
+    /// The lowest and the highest of the held packets that only a map can acknowledge.
+    #[inline(always)]
+    fn held_beyond_gap(&self) -> Option<[u32; 2]> {
+        let (lowest, gap) = (self.held.lowest_early?.get(), self.received.cumulative);
+        (self.held.packet > gap).then(|| [lowest.max(gap + 1), self.held.packet])
+    }
+
+    /// Whether one acknowledgement can cover a `packet` and all that it holds.
+    #[inline(always)]
+    fn can_hold(&self, packet: u32) -> bool {
+        let gap = self.received.cumulative;
+        self.held_beyond_gap().is_none_or(|[lowest, highest]| {
+            packet < gap || mapped(highest.max(packet), gap).contains(&lowest.min(packet))
+        })
+    }
+
+    /// The acknowledgement that it holds, if the answer of this `kind` to a `packet` would end that without covering it.
+    /// It is to follow the answer on its path.
+    #[inline(always)]
+    pub fn ack_left_out(&self, (frame, packet): (&Frame, u32), kind: Kind) -> Option<Frame> {
+        let ends = self.held_beyond_gap().filter(|_| kind == Kind::Ack)?;
+        let map = mapped(packet, self.received.cumulative);
+        ends.iter().any(|end| !map.contains(end)).then(|| self.held_ack(frame.destination(), frame.entropy))
+    }
+
+    #[inline(never)]
+    fn held_ack(&self, me: EndpointId, entropy: u16) -> Frame {
+        let mut ack = Frame::new(Kind::Ack, [me, self.source], self.held.sequence, entropy);
+        ack.set(Flag::Probe, true);
+        ack.set_acknowledged(self.held.packet, self.received.cumulative, self.bytes);
+        ack.set_map(self.map_for(self.held.packet));
+        ack
+    }
+
+    #[inline(always)]
+    fn map_for(&self, packet: u32) -> u64 {
+        let received = &self.received;
+        if received.has_gaps() { received.map(mapped(packet, received.cumulative).start) } else { 0 }
     }
 
     /// An acknowledgement of a `packet`, or a negative one.
@@ -317,8 +368,7 @@ impl Incoming {
         if kind == Kind::Ack {
             self.note_acknowledgement();
             if design.is_selective {
-                let map = self.received.has_gaps().then(|| self.received.map(answer.map_start(packet)));
-                answer.set_map(map.unwrap_or(0));
+                answer.set_map(self.map_for(packet));
             }
         }
         answer
@@ -343,11 +393,11 @@ impl Incoming {
     }
 
     /// The acknowledgement that it holds, and its plane.
-    pub fn release_ack(&mut self, me: EndpointId, design: &NicDesign) -> Option<(Frame, PortId)> {
-        let HeldAck { sequence, packet, entropy, plane, .. } = self.held()?;
-        let mut latest = Frame::new(Kind::Data, [self.source, me], sequence, entropy);
-        latest.set(Flag::Probe, true);
-        Some((self.answer(&latest, packet, Kind::Ack, design), plane))
+    pub fn release_ack(&mut self, me: EndpointId) -> Option<(Frame, PortId)> {
+        let HeldAck { entropy, plane, .. } = self.held()?;
+        let ack = self.held_ack(me, entropy);
+        self.note_acknowledgement();
+        Some((ack, plane))
     }
 
     #[inline(always)]

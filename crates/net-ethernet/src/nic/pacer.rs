@@ -1,4 +1,5 @@
-//! A receiver's grants. Flows that have asked for more take turns, higher classes first; when none has, the others get some unasked.
+//! A receiver's grants. Flows that have asked for more take turns within their classes, which share the link as they
+//! do at a switch: by their weights, or else the highest first. When none has asked, the others get some unasked.
 
 use std::collections::VecDeque;
 
@@ -8,6 +9,8 @@ use warpsim_net_base::containers::capacity::ReleaseSpare;
 use warpsim_net_base::containers::portable_map::PortableMap;
 use warpsim_net_base::ids::{EndpointId, PortId};
 use warpsim_net_design::congestion::Grants;
+use warpsim_net_design::scheduling::{Backlog, Scheduler, Waiting};
+use warpsim_net_design::weights::Weights;
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind, serial_difference};
 
 /// A flow's grants go round so many entropies.
@@ -21,6 +24,9 @@ const CLEAR_WINDOWS: u32 = 4;
 
 /// A connection's source, and the sequence number of the packet with which it got busy.
 pub type ConnectionId = (EndpointId, u32);
+
+/// How a receiver grants, and `router.class_weights`.
+type Terms<'a> = (&'a Grants, Option<&'a Weights>);
 
 /// What one flow has asked for and has been granted, as running totals.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -45,11 +51,19 @@ struct Demand {
     held_up_for: u32,
 }
 
+impl Demand {
+    fn wanted(&self) -> u32 {
+        serial_difference(self.target, self.granted).max(0) as u32
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Pacer {
     demands: PortableMap<ConnectionId, Demand>,
-    /// The highest class first.
-    active: VecDeque<ConnectionId>,
+    /// A line for each class if those have weights, or else for each precedence; and a bit for each line that has a flow.
+    active: Vec<VecDeque<ConnectionId>>,
+    waiting: u8,
+    leads: <Weights as Scheduler>::State,
     idle: VecDeque<ConnectionId>,
     /// Of all the flows that it has had.
     lowest_class: Option<u8>,
@@ -63,7 +77,7 @@ pub struct Pacer {
 impl Pacer {
     /// Takes note of what a flow's packet asks for.
     #[inline]
-    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, grants: &Grants) {
+    pub fn on_packet(&mut self, key: ConnectionId, frame: &Frame, (grants, weights): Terms) {
         self.unused_since = None;
         let demand = self.demands.entry(key, || Demand { first_entropy: frame.entropy, ..Demand::default() });
         let asks_more = serial_difference(frame.running_total(), demand.target) > 0;
@@ -83,7 +97,7 @@ impl Pacer {
             _ => {}
         }
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
-            self.activate(key);
+            self.activate(key, weights);
         }
     }
 
@@ -93,20 +107,34 @@ impl Pacer {
         self.free_at = self.free_at.max(now) + grants.rate.time_for(Bytes(u64::from(marked.payload()) / 2));
     }
 
-    /// Puts a flow in line behind all the active ones but those of lower classes.
+    /// Puts a flow at the end of its line.
     #[inline]
-    fn activate(&mut self, key: ConnectionId) {
-        let precedence_of = |&key: &ConnectionId| {
-            let demand = self.demands.get(key).filter(|demand| demand.held_up_for == 0);
-            demand.map_or(0, |demand| demand.class.saturating_sub(self.lowest_class.unwrap_or(0)))
-        };
-        match precedence_of(&key) {
-            0 => self.active.push_back(key),
-            own => {
-                let before = self.active.iter().rposition(|other| precedence_of(other) >= own);
-                self.active.insert(before.map_or(0, |place| place + 1), key);
-            }
+    fn activate(&mut self, key: ConnectionId, weights: Option<&Weights>) {
+        let line = self.demands.get(key).map_or(0, |demand| match weights {
+            Some(_) => demand.class,
+            None if demand.held_up_for > 0 => 0,
+            None => demand.class.saturating_sub(self.lowest_class.unwrap_or(0)),
+        });
+        if self.active.len() <= line.into() {
+            self.active.resize_with(usize::from(line) + 1, VecDeque::new);
         }
+        self.active[usize::from(line)].push_back(key);
+        self.waiting |= 1 << line;
+    }
+
+    /// The line of active flows whose turn it is, if any has one.
+    #[inline]
+    fn next_line(&mut self, now: Time, (grants, weights): Terms) -> Option<u8> {
+        let highest = self.waiting.checked_ilog2()? as u8;
+        let Some(weights) = weights else { return Some(highest) };
+        // Weights have room only for the sizes of frames, so larger grants are counted in larger units.
+        let unit = grants.quantum.div_ceil(u16::MAX.into());
+        let backlog = |line: u8| {
+            let first = self.active[usize::from(line)].front().and_then(|&key| self.demands.get(key));
+            let bytes = first.map_or(0, Demand::wanted).min(grants.quantum) / unit;
+            Backlog { bytes, first_bytes: bytes }
+        };
+        Some(weights.choose(&mut self.leads, &Waiting::new(now, self.waiting, &backlog)))
     }
 
     /// The answer to a `request` that asks for no acknowledgement. It makes up for any grants that were lost.
@@ -133,21 +161,28 @@ impl Pacer {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.active.is_empty() && self.idle.is_empty()
+        self.waiting == 0 && self.idle.is_empty()
     }
 
     /// The grant from the endpoint `me` to the flow whose turn it is, unless that is forgotten; and its plane.
     #[inline]
-    pub fn grant(&mut self, me: EndpointId, now: Time, grants: &Grants) -> Option<(Frame, PortId)> {
+    pub fn grant(
+        &mut self,
+        me: EndpointId,
+        now: Time,
+        terms @ (grants, weights): Terms,
+    ) -> Option<(Frame, PortId)> {
         if self.unused_since.is_some_and(|since| now - since >= LINGER) {
             *self = Self::default();
         }
-        let has_asked = !self.active.is_empty();
-        let queue = if has_asked { &mut self.active } else { &mut self.idle };
+        let line = self.next_line(now, terms);
+        let (has_asked, queue) =
+            (line.is_some(), line.map_or(&mut self.idle, |line| &mut self.active[usize::from(line)]));
         let key = queue.pop_front()?;
         queue.release_spare();
+        self.waiting ^= line.map_or(0, |line| u8::from(queue.is_empty()) << line);
         let demand = self.demands.get_mut(key)?;
-        let wanted = serial_difference(demand.target, demand.granted).max(0) as u32;
+        let wanted = demand.wanted();
         let bytes = if has_asked { wanted.min(grants.quantum) } else { grants.quantum };
         demand.granted = demand.granted.wrapping_add(bytes);
         demand.is_active = has_asked && wanted > bytes;
@@ -171,7 +206,7 @@ impl Pacer {
         grant.set_running_total(demand.granted);
         let Demand { plane, is_active, has_ended, .. } = *demand;
         if is_active {
-            self.activate(key);
+            self.activate(key, weights);
         }
         if has_ended {
             self.end(key, grants);

@@ -5,7 +5,7 @@ use warpsim_net_design::Network;
 use warpsim_net_design::wire::event::Manifest;
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
 use warpsim_net_device::host::HostState;
-use warpsim_net_figures::observation::{Delivery, Observation};
+use warpsim_net_figures::observation::{Delivery, Observation, check_hops};
 
 use super::counter::Counter;
 use super::endpoint::Endpoint;
@@ -29,6 +29,7 @@ impl<L: LinkLayer> Endpoint<L> {
         cx: &mut Context<L>,
     ) -> Result<(), Impossible> {
         let (design, now) = (network.nic(), cx.now());
+        check_hops(frame.hops())?;
         match kind {
             Kind::Trimmed => cx.observe(Observation::Trimmed(now)),
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
@@ -63,7 +64,7 @@ impl<L: LinkLayer> Endpoint<L> {
                 count_delivered((frame, connection), (&self.sender, &mut self.host), counter, network, cx);
             }
             Reception::Copy => cx.observe(Observation::Duplicate),
-            Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
+            Reception::OutOfOrder => cx.observe(Observation::Discarded(now)),
             Reception::Header => {}
         }
         if !connection.has_timer && answer != Some(Kind::Ack) {
@@ -119,6 +120,7 @@ impl<L: LinkLayer> Endpoint<L> {
         }
         let connection = self.receiver.connections.get(handle).expect("it has just taken a packet");
         connection.follow_waypoints(frame);
+        let left_out = answer.and_then(|kind| connection.ack_left_out((frame, packet), kind));
         let mut answer = answer.map(|kind| connection.answer(frame, packet, kind, design));
         let (place, pacers) =
             if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
@@ -129,7 +131,7 @@ impl<L: LinkLayer> Endpoint<L> {
         {
             self.pacers.resize_with(pacers, Pacer::default);
             let pacer = &mut self.pacers[usize::from(place)];
-            pacer.on_packet(connection.id(), frame, grants);
+            pacer.on_packet(connection.id(), frame, (grants, design.class_weights.as_ref()));
             if network.marking.is_some() && frame.kind() == Kind::Data && frame.has(Flag::Marked) {
                 pacer.on_mark(frame, cx.now(), grants);
             }
@@ -141,8 +143,8 @@ impl<L: LinkLayer> Endpoint<L> {
                 pacer.end(connection.id(), grants);
             }
         }
-        if let Some(answer) = answer {
-            self.sender.send_control(&answer, frame.input, network, cx);
+        for answer in answer.iter().chain(&left_out) {
+            self.sender.send_control(answer, frame.input, network, cx);
         }
         self.receiver.retire(handle, &mut self.sender.timers, cx.now());
         self.grant(place, network, cx);
@@ -153,7 +155,7 @@ impl<L: LinkLayer> Endpoint<L> {
         let (Receiver { connections, terms, .. }, me, now) = (&mut self.receiver, self.sender.id, cx.now());
         let Some(connection) = connections.get(handle) else { return };
         if connection.next_ack_check((me, now), terms, network) == Some(now)
-            && let Some((ack, plane)) = connection.release_ack(me, network.nic())
+            && let Some((ack, plane)) = connection.release_ack(me)
         {
             self.sender.send_control(&ack, plane, network, cx);
         }
@@ -165,11 +167,12 @@ impl<L: LinkLayer> Endpoint<L> {
     pub(super) fn grant(&mut self, place: u16, network: &Network, cx: &mut Context<L>) {
         let Some(pacer) = self.pacers.get_mut(usize::from(place)) else { return };
         let Some(grants) = network.nic().grants(self.sender.ports[0].link) else { return };
+        let terms = (grants, network.nic().class_weights.as_ref());
         while !pacer.has_timer && !pacer.is_empty() {
             if pacer.free_at > cx.now() {
                 pacer.has_timer = true;
                 self.sender.timers.set(pacer.free_at, Timer::NextGrant(place));
-            } else if let Some((grant, plane)) = pacer.grant(self.sender.id, cx.now(), grants) {
+            } else if let Some((grant, plane)) = pacer.grant(self.sender.id, cx.now(), terms) {
                 self.sender.send_control(&grant, plane, network, cx);
             }
         }
@@ -206,6 +209,7 @@ fn send_answer<L: LinkLayer>(
     network: &Network,
     cx: &mut Context<L>,
 ) {
+    let left_out = connection.ack_left_out((frame, packet), kind);
     sender.make_and_send_control(
         #[inline(always)]
         || connection.answer(frame, packet, kind, network.nic()),
@@ -213,6 +217,9 @@ fn send_answer<L: LinkLayer>(
         network,
         cx,
     );
+    if let Some(ack) = left_out {
+        sender.send_control(&ack, frame.input, network, cx);
+    }
 }
 
 /// For a connection that has no timer: sets one if it holds an acknowledgement.

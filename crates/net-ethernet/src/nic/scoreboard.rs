@@ -232,7 +232,8 @@ impl Scoreboard {
             self.withdraw_losses(start, progress, queue);
         }
         // The receiver's count can tell of packets that no map has named yet. But what is acknowledged is never in flight.
-        let counted = serial_difference(ack.running_total(), progress.arrived_bytes as u32).max(0) as u64;
+        let ahead = |total| serial_difference(total, progress.arrived_bytes as u32).max(0) as u64;
+        let counted = ack.acknowledged_bytes().map_or(0, ahead);
         let bytes = counted.max(acknowledged.saturating_sub(progress.arrived_bytes));
         progress.arrived_bytes += bytes;
         ensure!(

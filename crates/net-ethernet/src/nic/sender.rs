@@ -181,12 +181,14 @@ impl<L: LinkLayer> Sender<L> {
         if answer.kind() == Kind::Nack && connection.trims_of_oldest() > network.nic().max_trims {
             self.trimmed_out += self.give_up(handle, network, cx);
         } else if connection.waits_for == WaitsFor::Answer {
-            let round_trip = connection.window_round_trip(cx.now());
+            let stall = connection
+                .window_round_trip(cx.now())
+                .map(|it| (it, connection.window_overcharge(network.nic())));
             self.schedule(handle, network, cx);
-            match round_trip {
+            match stall {
                 _ if self.ready.flows == 0 => {}
                 _ if !network.recording.window.contains(cx.now()) => self.serve(network, cx),
-                Some(round_trip) => self.serve_after_stall(answer, round_trip, network, cx),
+                Some(stall) => self.serve_after_stall(answer, stall, network, cx),
                 None => self.serve_after_congestion(network, cx),
             }
         }
@@ -197,7 +199,7 @@ impl<L: LinkLayer> Sender<L> {
     fn serve_after_stall(
         &mut self,
         answer: &Frame,
-        round_trip: Time,
+        (round_trip, overcharge): (Time, f32),
         network: &Network,
         cx: &mut Context<L>,
     ) {
@@ -210,7 +212,7 @@ impl<L: LinkLayer> Sender<L> {
         // One idle port is only its share of an idle NIC.
         let duration = Time((before - idle(&self.ports)) / self.ports.len() as u64);
         if duration > Time::ZERO {
-            let stall = WindowStall::of_frame(answer, duration, round_trip);
+            let stall = WindowStall::of_frame(answer, duration, round_trip, overcharge);
             self.window_stalls.get_or_insert_default().add(stall);
             cx.observe(Observation::WindowStall(stall));
         }

@@ -23,7 +23,7 @@ pub struct ControlQueues(BTreeMap<PortId, ControlQueue>);
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct ControlQueue {
     frames: VecDeque<Frame>,
-    bytes: u32,
+    bytes: u64,
 }
 
 impl ControlQueues {
@@ -59,12 +59,12 @@ impl ControlQueues {
     fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
         let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
         let limits = network.ethernet().switch.limits(port.link);
-        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued.into())), limits, cx) {
+        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued)), limits, cx) {
             return port.tail_drop(frame, network, cx);
         }
         let queue = self.0.entry(output).or_default();
         queue.frames.push_back(*frame);
-        queue.bytes += network.ethernet().wire_bytes(frame);
+        queue.bytes += u64::from(network.ethernet().wire_bytes(frame));
     }
 
     /// Sends those whose turn has come, now that a data packet is on an output's link.
@@ -81,7 +81,7 @@ impl ControlQueues {
         while !must_wait(port, network)
             && let Some(frame) = queue.frames.pop_front()
         {
-            queue.bytes -= network.ethernet().wire_bytes(&frame);
+            queue.bytes -= u64::from(network.ethernet().wire_bytes(&frame));
             port.send_control::<false>(&frame, port.usual(network), network, cx);
         }
         if queue.frames.is_empty() {

@@ -250,7 +250,10 @@ impl Switch {
                 let unused = self.unused();
                 if u64::from(queued) < self.pool.threshold(unused) { unused as u32 } else { 0 }
             }
-            Buffer::Lossless(pfc) => bytes * u32::from(self.charge(frame, bytes, pfc, network, cx)?),
+            Buffer::Lossless(pfc) => {
+                pfc::add_waiting(self.ports[output.index()].waiting, bytes)?;
+                bytes * u32::from(self.charge(frame, bytes, pfc, network, cx)?)
+            }
         };
         self.output(output, network).admit(frame, room, cx);
         self.plan_departure(output);

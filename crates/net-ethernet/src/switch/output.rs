@@ -10,6 +10,7 @@ use warpsim_net_design::transit::UsualTransits;
 use warpsim_net_design::wire::frame::{Flag, Frame, Kind};
 use warpsim_net_design::wire::signal::Loss;
 use warpsim_net_device::link_layer::link_end::Far;
+use warpsim_net_figures::observation::{Observation, Rival};
 use warpsim_net_topology::topology::slicing::Slicing;
 use zerocopy::FromZeros;
 
@@ -170,6 +171,16 @@ impl Output<'_> {
             return port.tail_drop(&victim, network, cx);
         }
         report_loss(&victim, Loss::Congestion, network, cx);
+        let behind = if design.scheduler.is_none() && port.data_class > victim.class() {
+            Rival::HigherClass(port.data_class)
+        } else if !self.control.is_empty_at(self.id)
+            || port.control_backlog(cx.now()) > self.usual.full.length
+        {
+            Rival::Control
+        } else {
+            Rival::Data
+        };
+        cx.observe(Observation::Overflowed { class: victim.class(), behind });
         victim.trim();
         victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
         self.records.counters_mut(self.id).trimmed += 1;

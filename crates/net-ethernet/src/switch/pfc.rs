@@ -26,6 +26,14 @@ pub struct Input<'a> {
     pub threshold: u64,
 }
 
+/// Adds a packet's `bytes` to those that wait at a port. Only headrooms can hold more than such a count has room for.
+#[inline]
+pub fn add_waiting(waiting: u32, bytes: u32) -> Result<u32, Impossible> {
+    waiting
+        .checked_add(bytes)
+        .ok_or_else(|| Impossible::limit(format_args!("4GiB waiting at one port of a switch")))
+}
+
 impl Ingress {
     /// Takes a packet of so many `bytes` in, if there is room for it.
     #[inline]
@@ -37,9 +45,9 @@ impl Ingress {
         network: &Network,
         cx: &mut Context,
     ) -> Result<bool, Impossible> {
-        let (charge, headroom) = (self.charge + bytes, pfc.headroom[port.link.index()]);
+        let (charge, headroom) = (add_waiting(self.charge, bytes)?, pfc.headroom[port.link.index()]);
         if self.limit == 0 && u64::from(charge) > threshold {
-            self.limit = charge + headroom.given;
+            self.limit = charge.saturating_add(headroom.given);
             port.send_pause(class, true, network, cx);
         } else if self.limit != 0 && charge > self.limit {
             ensure!(

@@ -90,7 +90,7 @@ impl Rpc {
             start,
             end,
         };
-        // One server may get nearly all the requests. Even then it must be done by half of the `HORIZON`.
+        // One server may get nearly all the requests. Even then it must be done long before the end of time.
         entry.end("service_time", 0.0, all * service_time.0 as f64 / 32.0)?;
         let popularity = Zipf::new(servers.count, given.exponent, keys, entry.inputs)?;
         Ok(Self {

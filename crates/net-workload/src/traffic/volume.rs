@@ -5,10 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::scenario::keys::HORIZON;
-
 /// The longest that a pattern may last in a network that holds nothing up: about 20 hours.
-pub const LONGEST: Time = Time(HORIZON.0 / 64);
+pub const LONGEST: Time = Time(1 << 56);
 
 /// What one message takes on average.
 #[derive(Clone, Copy)]

@@ -39,6 +39,11 @@ pub trait Workload: Send + Sync {
         Time::ZERO
     }
 
+    /// The same, but for a few messages that come long before the rest.
+    fn lead_time_of_bulk(&self) -> Time {
+        self.lead_time()
+    }
+
     /// About how many events it has inside servers besides one for each message, if those are many.
     fn events_in_servers(&self) -> f64 {
         0.0

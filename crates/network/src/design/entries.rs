@@ -1,7 +1,9 @@
 //! From a scenario's traffic entries to their patterns.
 
 use std::cell::RefCell;
-use warpsim_model::{Inputs, Invalid};
+use std::ops::Range;
+
+use warpsim_model::{Inputs, Invalid, Time};
 use warpsim_net_base::ids::EntryId;
 use warpsim_net_base::scenario::keys::Keys;
 use warpsim_net_design::Network;
@@ -72,4 +74,15 @@ pub fn often_reacts(traffic: &[Box<dyn warpsim_net_workload::traffic::AnyPattern
     let reactions =
         traffic.iter().filter(|pattern| pattern.reacts()).map(|pattern| pattern.volume().messages);
     32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
+}
+
+/// When each entry would begin and end, if the network held nothing up.
+pub fn least_periods(network: &Network) -> Vec<Range<Time>> {
+    let mut periods = Vec::<Range<Time>>::new();
+    for (pattern, scope) in network.traffic.iter().zip(&network.traffic_scopes) {
+        let (volume, shift) =
+            (pattern.volume(), scope.after.map_or(Time::ZERO, |before| periods[before].end));
+        periods.push(shift.saturating_add(volume.start)..shift.saturating_add(volume.end));
+    }
+    periods
 }

@@ -213,7 +213,16 @@ impl FromScenario for Network {
         let timeout = |ends @ [first, _]: [_; 2]| {
             Some(nic?.terms(ends, first, Some(Time::ZERO), Way::default(), parts).timeout)
         };
-        network.forest = Forest::new(reducing, &given, parts, max_retries, timeout, inputs)?;
+        let periods = if network.circuits.are_none() { Vec::new() } else { entries::least_periods(&network) };
+        network.forest = Forest::new(
+            reducing,
+            &given,
+            parts,
+            (&network.circuits, &periods),
+            max_retries,
+            timeout,
+            inputs,
+        )?;
         if network.priorities.are_several() {
             network.booking_horizon = Time::ZERO;
         } else if !is_ethernet && !network.router.is_wormhole {

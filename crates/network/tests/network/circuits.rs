@@ -103,3 +103,29 @@ fn circuits_that_overlap_or_name_no_link_are_refused() {
         assert_eq!(mesh("[3]").with(&circuits).build().err().expect(entry).key, format!("circuits.1.{key}"));
     }
 }
+
+#[test]
+fn a_reduction_keeps_to_links_that_stay_lit_or_is_refused() {
+    const RING: &str = "[[0, 1], [1, 2], [2, 3], [3, 4], [4, 5], [5, 0]]";
+    const OTHERS: &str = "[[0, 2], [2, 4], [4, 0], [1, 3], [3, 5], [5, 1], [0, 3], [1, 4], [2, 5]]";
+    let both = format!("{}, {}", &RING[..RING.len() - 1], &OTHERS[1..]);
+    let study = |circuits: &[(&str, &str)], start: &str| {
+        let circuits = circuits.iter().map(|(at, links)| format!("{{ at = '{at}', connect = {links} }}"));
+        Study::new("topology = { kind = 'hyperx', dimensions = [6], endpoints_per_router = 2 }")
+            .with(&format!("router.reduction = true\ncircuits = [{}]", Vec::from_iter(circuits).join(", ")))
+            .traffic(&format!(
+                "kind = 'allreduce', algorithm = 'in-network', size = '120kB', start = '{start}'"
+            ))
+    };
+    for (circuits, start) in [
+        (&[("0us", RING), ("2s", OTHERS)][..], "0us"),
+        (&[("0us", OTHERS), ("50us", RING)], "60us"),
+        (&[("0us", &both), ("5us", RING), ("2s", OTHERS)], "0us"),
+    ] {
+        let outcome = study(circuits, start).run();
+        assert!(outcome.delivered_everything() && outcome.count("reduction/lost") == 0, "{}", outcome.text);
+        assert!(outcome.count("completion_time_ps") < 100_000_000, "{}", outcome.text);
+    }
+    let refusal = study(&[("0us", RING), ("5us", OTHERS)], "0us").build().err().expect("no tree lasts");
+    assert_eq!(refusal.key, "traffic.0.algorithm");
+}

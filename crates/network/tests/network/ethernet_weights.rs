@@ -61,3 +61,36 @@ fn weights_that_are_missing_or_out_of_range_are_refused() {
         assert_eq!(refusal.key, "router.class_weights", "{weights}");
     }
 }
+
+#[test]
+fn each_congestion_control_follows_the_weights_or_is_refused() {
+    let controls = [("uet", "nscc"), ("uet", "rccc"), ("uet", "swift"), ("uet", "dctcp"), ("uet", "none")];
+    let controls = controls.into_iter().chain(["dcqcn", "hpcc", "dctcp", "swift"].map(|it| ("roce", it)));
+    for ((transport, control), weights) in controls.flat_map(|it| [(it, [1, 3]), (it, [3, 1])]) {
+        // The two meet on the link between the switches, or on their receiver's.
+        for to in [[3, 4], [2, 2]] {
+            let flow = |class: usize| {
+                let ends = format!("endpoints.list = [{class}], to = [{}], class = {class}", to[class]);
+                format!("{{ kind = 'incast', {ends}, messages = 1, arrivals = 'together', size = '12MB' }}")
+            };
+            let mut study = Study::whole(&format!(
+                "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 3 }}
+                 links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '500ns', local = '500ns' }} }}
+                 router = {{ kind = 'ethernet', delay = '300ns', trimming = {}, class_weights = {weights:?} }}
+                 transport = {{ kind = '{transport}', congestion_control = '{control}', mtu = '1200B', header = '50B' }}
+                 traffic = [{}, {}]",
+                transport == "uet",
+                flow(0),
+                flow(1)
+            ));
+            if control == "hpcc" {
+                assert_eq!(study.build().err().expect("it is not refused").key, "router.class_weights");
+                continue;
+            }
+            // With three quarters of the link, 10,000 packets take the time of 13,333. DCQCN leaves links idle.
+            let (ends, heavy) = (ends::<2>(&study.run()), usize::from(weights[1] == 3));
+            let is_right = (ends[heavy] / 13_333.0 - 1.0).abs() < 0.08 || control == "dcqcn";
+            assert!(is_right && ends[heavy] < ends[1 - heavy], "{ends:?} in\n{study}");
+        }
+    }
+}

@@ -8,7 +8,6 @@ use warpsim_net_design::wire::frame::{Flag, Frame, Kind, serial_difference};
 
 use super::{Connection, NicContext, Recovery};
 use crate::nic::feedback::Feedback;
-use crate::nic::go_back_n::GoBackN;
 
 impl Connection {
     /// Takes the `answer` to a `packet`. Its kind is given apart, so that the code for each common one is compiled by itself.
@@ -109,7 +108,7 @@ impl Connection {
         let Self { progress, queue, .. } = self;
         let feedback = match &mut self.recovery {
             Recovery::Selective(board) => board.on_nack((nack, packet), progress, queue, now),
-            Recovery::GoBackN(_) => GoBackN::on_nack(nack.cumulative(packet), progress, queue),
+            Recovery::GoBackN(state) => state.on_nack(nack.cumulative(packet), progress, queue, now),
         };
         let Some(mut feedback) = feedback else { return };
         // Going back can make up for all that a dead plane loses, and then no timeout comes.

@@ -222,5 +222,16 @@ impl Connection {
         let since = self.filled_window_at;
         (since != Time::MAX).then(|| self.round_trip.max(now.saturating_sub(since)))
     }
+
+    /// How many times their size its next packet and the unacknowledged ones take up of its window.
+    pub fn window_overcharge(&self, design: &NicDesign) -> f32 {
+        if !design.counts_packets {
+            return 1.0;
+        }
+        let Progress { unacknowledged, unsent, .. } = self.progress;
+        let end = self.queue.packets.min(unsent.saturating_add(1));
+        let bytes = self.queue.bytes_before(end) - self.queue.bytes_before(unacknowledged);
+        ((end - unacknowledged) as f32 * design.full_bytes as f32 / bytes.max(1) as f32).max(1.0)
+    }
 }
 const _: () = assert!(size_of::<Connection>() <= 504, "with its serial, it fills eight cache lines");

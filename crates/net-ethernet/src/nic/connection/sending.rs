@@ -100,7 +100,7 @@ impl Connection {
         let Progress { next: number, unacknowledged, .. } = self.progress;
         let packet = self.queue.packet(number);
         let is_new = !self.is_retransmitting();
-        let is_at_limit = packet.is_last || number + 1 - unacknowledged >= self.span;
+        let fills_span = number + 1 - unacknowledged >= self.span;
         let is_watched = match &mut self.recovery {
             Recovery::Selective(board) => {
                 board.send(&mut self.progress, start);
@@ -117,8 +117,9 @@ impl Connection {
             None => self.tell_control_of_send(packet.bytes, nic),
         };
         (self.last_active, self.requests) = (nic.now, 0);
-        self.filled_window_at = if is_new && is_at_largest_window { start } else { Time::MAX };
-        Leaving { packet, is_new, is_watched, asks: asks | !is_new | is_at_limit, target }
+        let fills_window = is_at_largest_window || fills_span && nic.design.counts_packets;
+        self.filled_window_at = if is_new && fills_window { start } else { Time::MAX };
+        Leaving { packet, is_new, is_watched, asks: asks | !is_new | packet.is_last | fills_span, target }
     }
 
     /// Returns whether the packet asks for an acknowledgement, whether it fills the largest window, and its target.

@@ -9,6 +9,7 @@
 //! The dry run is left out if there is a [proof] that it would find nothing.
 
 mod account;
+mod bulk;
 mod dry_run;
 mod format;
 mod keys;
@@ -199,6 +200,11 @@ impl Workload for Trace {
 
     fn lead_time(&self) -> Time {
         self.schedule().header().contents.first_start.unwrap_or_default()
+    }
+
+    fn lead_time_of_bulk(&self) -> Time {
+        let first = self.lead_time();
+        if self.is_timed() { bulk::beginning(first, self.schedule()) } else { first }
     }
 
     fn is_timed(&self) -> bool {

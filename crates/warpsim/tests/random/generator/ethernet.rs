@@ -96,6 +96,8 @@ pub fn vary_signals(dice: &mut Dice, keys: &mut Value) {
         transport["congestion_control"] = dice.pick(&[json!("hpcc"), table]);
         // Queues have been sized for the packets as they are.
         transport["telemetry"] = std::mem::replace(&mut transport["header"], json!("0B"));
+        // HPCC can't follow them.
+        keys["router"]["class_weights"] = Value::Null;
     }
 }
 
