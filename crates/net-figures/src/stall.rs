@@ -43,6 +43,7 @@ pub struct SenderStalls {
     pub(crate) duration: Time,
     /// The sum of their round trips, each times its duration.
     pub(crate) weighted_round_trips: u128,
+    pub(crate) overcharge: u16,
     /// The hops and the ends of the longest path among them.
     pub(crate) longest: (u16, [EndpointId; 2]),
 }
@@ -51,6 +52,7 @@ impl SenderStalls {
     pub fn add(&mut self, stall: WindowStall) {
         self.duration += stall.duration;
         self.weighted_round_trips += u128::from(stall.round_trip.0) * u128::from(stall.duration.0);
+        self.overcharge = self.overcharge.max(stall.overcharge);
         self.longest = self.longest.max((stall.hops, stall.flow));
     }
 }

@@ -40,7 +40,7 @@ impl WindowStall {
     fn class(&self) -> StallClass {
         let dropped_bits = (self.round_trip.0.max(1).ilog2() + 1).saturating_sub(ROUND_TRIP_BITS);
         let middle = (self.round_trip.0 >> dropped_bits << dropped_bits) + (1 << dropped_bits) / 2;
-        StallClass { hops: self.hops, round_trip: Time(middle) }
+        StallClass { hops: self.hops, round_trip: Time(middle), overcharge: self.overcharge }
     }
 }
 
@@ -49,18 +49,24 @@ impl WindowStall {
 pub struct StallClass {
     hops: u16,
     round_trip: Time,
+    overcharge: u16,
 }
 
 impl StallClass {
+    /// The bytes that a flow can have in flight.
+    fn window(self, [source, _]: [EndpointId; 2], network: &Network) -> u64 {
+        network.window_of(source) / u64::from(self.overcharge)
+    }
+
     /// Whether a larger window would have let a flow that waited like this go faster.
     fn is_due_to_window(self, flow: [EndpointId; 2], network: &Network) -> bool {
         self.is_uncongested(flow, network) && !self.fills_a_slower_link(flow, network)
     }
 
     /// Whether the window is less than the flow's slowest link carries in a round trip of the empty network.
-    fn is_short_of_the_path(flow: [EndpointId; 2], network: &Network) -> bool {
+    fn is_short_of_the_path(self, flow: [EndpointId; 2], network: &Network) -> bool {
         let Network { topology, placement, links, .. } = network;
-        let window = network.window_of(flow[0]);
+        let window = self.window(flow, network);
         let path = shortest_path::links(flow, &**topology, placement).unwrap_or_default();
         round_trip::idle(flow[0], flow[1], network)
             .is_some_and(|idle| path.iter().all(|&link| window < links[link].bytes_in(idle.time)))
@@ -71,7 +77,7 @@ impl StallClass {
         let Network { topology, placement, routing, faults, links, .. } = network;
         let has_other_ways =
             routing.waypoints_from < u64::MAX || placement.planes > 1 || !faults.due.is_empty();
-        let room = network.window_of(flow[0]).saturating_sub(network.transport.largest_packet().into());
+        let room = self.window(flow, network).saturating_sub(network.transport.largest_packet().into());
         !has_other_ways
             && shortest_path::links_without_choice(flow, &**topology, placement)
                 .map(|link| links[link].bytes_in(self.round_trip))
@@ -99,7 +105,6 @@ statistics! {
         picoseconds: Sum<u128>,
         /// The source and destination of one of them, whose path stands for all.
         flow: Max<[EndpointId; 2]>,
-        overcharge: Max<u16>,
     }
 }
 
@@ -119,14 +124,13 @@ impl StallTally {
         let class = self.classes.at(stall.class());
         class.picoseconds += u128::from(stall.duration.0);
         class.flow.record(stall.flow);
-        class.overcharge.record(stall.overcharge);
     }
 
     /// Once the run has ended: adds what one sender has seen.
     pub fn add_sender(&mut self, stalls: &SenderStalls, network: &Network) {
-        let &SenderStalls { duration, weighted_round_trips, longest: (hops, flow) } = stalls;
+        let &SenderStalls { duration, weighted_round_trips, overcharge, longest: (hops, flow) } = stalls;
         let round_trip = Time((weighted_round_trips / u128::from(duration.0)) as u64);
-        if (StallClass { hops, round_trip }).is_due_to_window(flow, network) {
+        if (StallClass { hops, round_trip, overcharge }).is_due_to_window(flow, network) {
             self.worst_sender.record((duration, flow[0]));
         }
     }
@@ -146,17 +150,16 @@ impl Stalls {
         let (mut lost, mut longest, mut needed, mut full) = (0.0, Time::ZERO, 0, 0);
         let mut counting = "";
         let has_room = has_time_to_spare(bottleneck, last_delivery, network);
-        for (class, &ClassTotals { picoseconds, flow, overcharge }) in &self.classes {
-            if class.is_due_to_window(flow, network)
-                || has_room && StallClass::is_short_of_the_path(flow, network)
+        for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
+            if class.is_due_to_window(flow, network) || has_room && class.is_short_of_the_path(flow, network)
             {
                 let link = &network.links[network.placement.attachment(flow[0], 0, &*network.topology).2];
                 lost += picoseconds as f64;
                 full = full.max(network.window_of(flow[0]));
                 longest = longest.max(class.round_trip);
                 let under_way = link.bytes_in(class.round_trip) * u64::from(network.placement.planes);
-                needed = needed.max(under_way * u64::from(overcharge));
-                if overcharge > 1 {
+                needed = needed.max(under_way * u64::from(class.overcharge));
+                if class.overcharge > 1 {
                     counting = " in which a short packet counts as a full one,";
                 }
             }

@@ -87,9 +87,9 @@ fn each_congestion_control_follows_the_weights_or_is_refused() {
                 assert_eq!(study.build().err().expect("it is not refused").key, "router.class_weights");
                 continue;
             }
-            // With three quarters of the link, 10,000 packets take the time of 13,333. DCQCN leaves links idle.
+            // With three quarters of the link, 10,000 packets take the time of 13,333. Swift yields a little more, and DCQCN leaves links idle.
             let (ends, heavy) = (ends::<2>(&study.run()), usize::from(weights[1] == 3));
-            let is_right = (ends[heavy] / 13_333.0 - 1.0).abs() < 0.08 || control == "dcqcn";
+            let is_right = (ends[heavy] / 13_333.0 - 1.0).abs() < 0.12 || control == "dcqcn";
             assert!(is_right && ends[heavy] < ends[1 - heavy], "{ends:?} in\n{study}");
         }
     }

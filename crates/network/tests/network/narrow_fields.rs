@@ -34,14 +34,16 @@ fn an_outage_costs_go_back_n_its_length_however_many_packets_it_loses() {
 
 #[test]
 fn a_negative_acknowledgement_covers_the_packets_before_the_gap() {
-    // The outage takes acknowledgements too, and the gap then halves the window.
+    // The outage takes acknowledgements too. Their packets would keep their room in the window, and cost another round trip.
     let study = transfer("1us", "kind = 'roce', congestion_control = 'swift'", "300kB");
-    let sound = study.run().real("completion_time_ps");
-    for at in 0..12 {
-        let times = format!("at = '{}ns', repair_at = '{}ns'", 10_000 + 400 * at, 11_900 + 400 * at);
-        let outcome = study.fault(&format!("kind = 'link-down', endpoint = 0, {times}")).run();
-        assert!(outcome.real("completion_time_ps") < 3.0 * sound, "{times}: {}", outcome.text);
-    }
+    let but_for = |outage: u64| {
+        let fault = format!(
+            "kind = 'link-down', endpoint = 0, silent = true, at = '10us', repair_at = '{}ns'",
+            10_000 + outage
+        );
+        study.fault(&fault).run().count("completion_time_ps") - 1000 * outage
+    };
+    assert_eq!([1200, 2400].map(but_for), [but_for(480); 2]);
 }
 
 #[test]
@@ -134,7 +136,10 @@ fn a_design_bug_strikes_however_late_it_is_planted() {
 #[test]
 fn a_window_that_counts_short_packets_as_full_ones_is_named_with_a_size_that_cures_it() {
     let study = transfer("1us", "kind = 'roce', recovery = 'selective'", "1B").with("transport.mtu = '4KiB'");
-    for size in ["64B", "256B", "1KiB"] {
+    // In bytes, the window is then ample for the link between the switches.
+    let further = study.with("topology = { dimensions = [2], endpoints_per_router = 1 }\nlinks.latency = { endpoint = '200ns', local = '500ns' }");
+    for (study, size) in [&study, &further].into_iter().flat_map(|it| ["64B", "256B"].map(|size| (it, size)))
+    {
         let study = study.flow(1, 0, &format!("size = '{size}', messages = 5000, load = 0.6"));
         let warnings = study.run().json["warnings"].to_string();
         let (_, advice) = warnings.split_once("set `transport.window` to ").expect(&warnings);
