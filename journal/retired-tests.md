@@ -72,6 +72,11 @@ The row of the guides' pages was not checked. The others are as strict, or have 
 
 `a_window_that_opens_at_a_fault_has_the_messages_that_were_under_way` demanded that messages from before the stated window be measured, which [was the bug](bugs/the-default-window-counted-earlier-messages.md).
 `a_window_that_is_widened_for_a_fault_opens_before_it_and_measures_what_is_created_inside` replaces it. It still demands that every message under way at the fault is measured.
+
+`a_sender_with_endless_retries_gives_up_before_time_runs_out` demanded that a sender with retries left give up after 53 days, which [was the bug](bugs/counts-and-time-ended-in-silence.md).
+`a_sender_with_endless_retries_meets_the_end_of_time` replaces it. The run must still end, and now at the simulator's stated limit.
+The random suite no longer gives `hpcc` class weights, since that pair is refused.
+
 | test | what changed |
 | --- | --- |
 | `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |

@@ -116,7 +116,9 @@ fn a_thousand_senders_can_have_messages_open_at_one_endpoint() {
 }
 
 #[test]
-fn a_sender_with_endless_retries_gives_up_before_time_runs_out() {
+fn a_sender_with_endless_retries_meets_the_end_of_time() {
     let study = switch(2).with("links.loss = 1\ntransport.max_retries = 4000000000");
-    assert_eq!(study.flow(0, 1, "messages = 1, size = '1B', load = 1").run().count("messages/failed"), 1);
+    let halt =
+        study.flow(0, 1, "messages = 1, size = '1B', load = 1").try_run().expect_err("it has retries left");
+    assert!(halt.is_limit() && halt.time_ps > u64::MAX / 100 * 99, "{halt:?}");
 }
