@@ -76,6 +76,12 @@ impl Fabric {
         })
     }
 
+    /// The size of a trimmed header or of an acknowledgement, whichever is larger.
+    #[inline(always)]
+    pub fn largest_control(&self) -> u32 {
+        self.header.max(self.ack_bytes)
+    }
+
     #[inline(always)]
     pub fn wire_bytes(&self, frame: &Frame) -> u32 {
         match frame.kind() {

@@ -192,8 +192,7 @@ impl Link<'_> {
     #[inline(always)]
     fn book(&mut self, header: &Header, time: Time, data_waits: bool, terms: &Terms) -> bool {
         let (Terms { usual, network, limits, .. }, port) = (*terms, &mut *self.port);
-        let weight = || network.ethernet().switch.control_weight;
-        if data_waits && is_turn_of_data(port.control_run, port.data_bytes.into(), weight(), terms.header)
+        if data_waits && is_turn_of_data(port.control_run, port.data_bytes.into(), network.ethernet())
             || port.control_backlog(time) >= limits.control_backlog
             || Frame::read(0, header).kind() == Kind::Trimmed
         {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
+use warpsim_net_design::ethernet::Fabric;
 use warpsim_net_design::switch::Limits;
 use warpsim_net_design::transit::UsualTransits;
 use warpsim_net_design::wire::frame::Frame;
@@ -92,24 +93,23 @@ impl ControlQueues {
 
 #[inline(always)]
 fn must_wait(port: &Port, network: &Network) -> bool {
-    let (weight, header) = (network.ethernet().switch.control_weight, network.transport.header);
-    port.waiting > 0 && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, header)
+    port.waiting > 0 && is_turn_of_data(port.control_run, port.data_bytes.into(), network.ethernet())
 }
 
 /// Whether data goes next, if any waits and a `run` of control packets has followed the last data packet.
 #[inline(always)]
-pub fn is_turn_of_data(run: u32, data_bytes: u32, weight: Option<u32>, header: u32) -> bool {
-    match weight {
+pub fn is_turn_of_data(run: u32, data_bytes: u32, fabric: &Fabric) -> bool {
+    match fabric.switch.control_weight {
         Some(weight) => run >= weight,
-        // Headers may take as long as the last data packet did.
-        None => (run > 0) & ((u64::from(run) + 1) * u64::from(header.max(1)) > data_bytes.into()),
+        // They may take as long as the last data packet did.
+        None => (run > 0) & ((u64::from(run) + 1) * u64::from(fabric.largest_control()) > data_bytes.into()),
     }
 }
 
 /// The shortest run for which that is so.
 #[inline]
-pub fn longest_run(data_bytes: u32, weight: Option<u32>, header: u32) -> u32 {
-    weight.unwrap_or_else(|| (data_bytes / header.max(1)).max(1))
+pub fn longest_run(data_bytes: u32, fabric: &Fabric) -> u32 {
+    fabric.switch.control_weight.unwrap_or_else(|| (data_bytes / fabric.largest_control()).max(1))
 }
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.

@@ -94,3 +94,19 @@ fn each_congestion_control_follows_the_weights_or_is_refused() {
         }
     }
 }
+
+#[test]
+fn acknowledgements_of_any_size_leave_data_half_of_a_link() {
+    // Endpoint 2's short messages draw acknowledgements that would fill its link several times.
+    let study = floods(&[], "trimming = false").with(
+        "traffic = [
+            { kind = 'incast', endpoints.list = [3], to = [2], size = '240kB', messages = 1, arrivals = 'together' },
+            { kind = 'incast', endpoints.list = [2], to = [0, 1], size = '100B', messages = 2000, arrivals = 'together' },
+        ]",
+    );
+    for ack in ["250B", "625B", "1250B"] {
+        let keys = format!("transport = {{ ack = '{ack}', ack_every = '1B', retransmit_after = '10ms' }}");
+        let [end] = ends(&study.with(&keys).run());
+        assert!(end < 1.05 * 400.0, "{ack}: {end}");
+    }
+}

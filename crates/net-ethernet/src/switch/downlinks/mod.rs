@@ -279,7 +279,7 @@ fn most_waiting(link: LinkKind, network: &Network) -> usize {
 /// The longest run of control packets after so many `bytes` of data.
 #[inline]
 fn run_after(bytes: u32, network: &Network) -> i32 {
-    longest_run(bytes, network.ethernet().switch.control_weight, network.transport.header).min(1 << 30) as i32
+    longest_run(bytes, network.ethernet()).min(1 << 30) as i32
 }
 
 /// The steps of one call.
