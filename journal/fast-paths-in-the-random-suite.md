@@ -8,11 +8,14 @@ A debug build notes each path once in each process, in a file that the test name
 Counters in `run.json` were the other way. They would have had to pass from the model through the engine, and would cost every user's run.
 
 Seventy seeds have leaves of 12 to 75 busy NICs, under five pairs of router and transport. Each runs on one host and on several, and half of the runs lose a worker or are killed whole.
-The test fails if under two runs take a path under a transport that has it, with stealing, on several hosts, or after a kill. The rarest had five, and most have over twenty.
+The test fails if under two runs take a path under a transport that has it, with stealing, on several hosts, or after a kill. The rarest had about five, and half have over twenty.
 
 The first version counted a run as killed if the test had meant to kill it. All of those had been refused for a missing flag. A run now counts only if it says that it resumed.
 
 No fast path was found to be wrong.
+
+`scripts/weakened-rules fast paths` plants 13 bugs in them. Only one has been tried, "a lane sends beyond its window", and it went unseen at first: an acknowledgement with no mark must cut a window that is far from full,
+in the very step in which the lane sends. Some seeds now have a tight Swift, a large window and small bursts, and two of them catch it.
 
 ## Lone packets and the reference
 
