@@ -14,6 +14,8 @@ pub struct WindowStall {
     pub(crate) round_trip: Time,
     pub(crate) hops: u16,
     pub(crate) flow: [EndpointId; 2],
+    /// How many times their size its packets took up of the window, rounded.
+    pub(crate) overcharge: u16,
 }
 
 impl WindowStall {
@@ -24,12 +26,14 @@ impl WindowStall {
             round_trip: now - ack.transmission,
             hops: ack.hops,
             flow: [ack.destination, ack.source],
+            overcharge: 1,
         }
     }
 
     /// One of so long a `duration`, that an Ethernet `answer` has ended.
-    pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time) -> Self {
-        Self { duration, round_trip, hops: answer.hops(), flow: [answer.destination(), answer.source()] }
+    pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time, overcharge: f32) -> Self {
+        let flow = [answer.destination(), answer.source()];
+        Self { duration, round_trip, hops: answer.hops(), flow, overcharge: overcharge.round() as u16 }
     }
 }
 
@@ -39,6 +43,7 @@ pub struct SenderStalls {
     pub(crate) duration: Time,
     /// The sum of their round trips, each times its duration.
     pub(crate) weighted_round_trips: u128,
+    pub(crate) overcharge: u16,
     /// The hops and the ends of the longest path among them.
     pub(crate) longest: (u16, [EndpointId; 2]),
 }
@@ -47,6 +52,7 @@ impl SenderStalls {
     pub fn add(&mut self, stall: WindowStall) {
         self.duration += stall.duration;
         self.weighted_round_trips += u128::from(stall.round_trip.0) * u128::from(stall.duration.0);
+        self.overcharge = self.overcharge.max(stall.overcharge);
         self.longest = self.longest.max((stall.hops, stall.flow));
     }
 }

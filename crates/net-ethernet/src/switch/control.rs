@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Time};
 use warpsim_net_base::ids::PortId;
 use warpsim_net_design::Network;
+use warpsim_net_design::ethernet::Fabric;
 use warpsim_net_design::switch::Limits;
 use warpsim_net_design::transit::UsualTransits;
 use warpsim_net_design::wire::frame::Frame;
@@ -23,7 +24,7 @@ pub struct ControlQueues(BTreeMap<PortId, ControlQueue>);
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct ControlQueue {
     frames: VecDeque<Frame>,
-    bytes: u32,
+    bytes: u64,
 }
 
 impl ControlQueues {
@@ -59,12 +60,12 @@ impl ControlQueues {
     fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
         let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
         let limits = network.ethernet().switch.limits(port.link);
-        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued.into())), limits, cx) {
+        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued)), limits, cx) {
             return port.tail_drop(frame, network, cx);
         }
         let queue = self.0.entry(output).or_default();
         queue.frames.push_back(*frame);
-        queue.bytes += network.ethernet().wire_bytes(frame);
+        queue.bytes += u64::from(network.ethernet().wire_bytes(frame));
     }
 
     /// Sends those whose turn has come, now that a data packet is on an output's link.
@@ -81,7 +82,7 @@ impl ControlQueues {
         while !must_wait(port, network)
             && let Some(frame) = queue.frames.pop_front()
         {
-            queue.bytes -= network.ethernet().wire_bytes(&frame);
+            queue.bytes -= u64::from(network.ethernet().wire_bytes(&frame));
             port.send_control::<false>(&frame, port.usual(network), network, cx);
         }
         if queue.frames.is_empty() {
@@ -92,24 +93,23 @@ impl ControlQueues {
 
 #[inline(always)]
 fn must_wait(port: &Port, network: &Network) -> bool {
-    let (weight, header) = (network.ethernet().switch.control_weight, network.transport.header);
-    port.waiting > 0 && is_turn_of_data(port.control_run, port.data_bytes.into(), weight, header)
+    port.waiting > 0 && is_turn_of_data(port.control_run, port.data_bytes.into(), network.ethernet())
 }
 
 /// Whether data goes next, if any waits and a `run` of control packets has followed the last data packet.
 #[inline(always)]
-pub fn is_turn_of_data(run: u32, data_bytes: u32, weight: Option<u32>, header: u32) -> bool {
-    match weight {
+pub fn is_turn_of_data(run: u32, data_bytes: u32, fabric: &Fabric) -> bool {
+    match fabric.switch.control_weight {
         Some(weight) => run >= weight,
-        // Headers may take as long as the last data packet did.
-        None => (run > 0) & ((u64::from(run) + 1) * u64::from(header.max(1)) > data_bytes.into()),
+        // They may take as long as the last data packet did.
+        None => (run > 0) & ((u64::from(run) + 1) * u64::from(fabric.largest_control()) > data_bytes.into()),
     }
 }
 
 /// The shortest run for which that is so.
 #[inline]
-pub fn longest_run(data_bytes: u32, weight: Option<u32>, header: u32) -> u32 {
-    weight.unwrap_or_else(|| (data_bytes / header.max(1)).max(1))
+pub fn longest_run(data_bytes: u32, fabric: &Fabric) -> u32 {
+    fabric.switch.control_weight.unwrap_or_else(|| (data_bytes / fabric.largest_control()).max(1))
 }
 
 /// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.
