@@ -94,8 +94,8 @@ element = "2B"   # STAGE counts elements, and ASTRA-sim's examples count bytes
 ```
 
 Rank N's file is `trace.N.et`. A node starts when all its `data_deps` and `ctrl_deps` have finished, whatever the file's order. As in ASTRA-sim, a rank has
-a GPU and a host, which work side by side. Each does one thing at a time, in the order in which those became ready, and then by id. Only the GPU's time counts as computing in
-`exposed_communication_ps`.
+a GPU and a host, which work side by side. Each does one thing at a time, in the order in which those became ready, and then by id. Only the GPU's time counts as computing, and
+the rest of what the trace takes on a perfect network is its bubble.
 
 | node | what it does |
 | --- | --- |

@@ -65,7 +65,7 @@ Dense rows are within about two points of that model, except Llama 3 405B, which
 
 ## The rules in full
 
-These are the rules of release 0.3.0, in more detail than the manual gives.
+These are the rules in more detail than the manual gives. [One account of a rank](one-account-of-a-rank.md) says what has changed since 0.3.0.
 
 ### Where the time goes
 
@@ -82,7 +82,7 @@ The result has the figures of any job, and these:
 
 The division by kind is an estimate. It goes by the ranks that set the pace, which are each stage's straggler or its busiest experts, and by what they lose beyond what they would on an ideal network.
 The first three kinds get the waits for their collectives and the cost of overlap, with the time for which that holds up other stages.
-`data` gets the first stage's waits for weights and gradients and what their overlap costs, and `pipeline` gets what is left. To be sure what a faster link gains, run with it.
+`data` gets the first stage's waits for weights and gradients and what their overlap costs, and `pipeline` what messages of the measured mean time add to the ideal pipeline. All five are then scaled alike. To be sure what a faster link gains, run with it.
 
 ### Looking at a step
 
@@ -128,7 +128,7 @@ or if `endpoints` lists or counts them. The run then warns of a `split_group`, a
 
 ### What a rank does
 
-For one micro-batch, each layer does these in turn going forward. Sizes are in elements of `element` (default 2 B). What involves a group of one is left out. Heads and tokens are shared evenly, even if they don't divide.
+For one micro-batch, each layer does these in turn going forward. Sizes are in elements of `element` (default 2 B). What involves a group of one is left out. Tokens are shared evenly, even if they don't divide. So are heads, unless the model gives their number: a rank then has whole ones, and its share of w, K and A is theirs.
 
 | | work | size |
 | --- | --- | --- |
@@ -187,7 +187,7 @@ Any number of layers will do. The first and last stages get the fewest. An itera
 #### Weights and gradients
 
 They move a layer at a time. There are (A + F + SF)/t among the c × e × d ranks that hold them in a dense model.
-Otherwise there are (A + SF)/t among those, and then FE/et among c × d. A gradient's elements have the size `gradient_element`. The embeddings' are left out.
+Otherwise there are (A + SF)/t among those, and then FE/et among c × d. A gradient's elements have the size `gradient_element`. The embeddings and the output layer have hV/t each, and move like a layer at their place in a pass.
 
 | `sharding` | a layer's weights | its gradients |
 | --- | --- | --- |
@@ -219,6 +219,8 @@ A machine sets 0.45, which Stas Bekman's *Machine Learning Engineering* measured
 | --- | --- |
 | weights and gradients, with the embeddings of the first and last stages | `element` and `gradient_element` for each. Under `full` sharding, only the rank's share and two whole layers. |
 | the optimiser's state | 12 for each weight, or for each of the rank's share under any sharding |
-| each layer that a micro-batch has yet to go back through | For each token, 2/t for each element of 5 × `hidden`, 2 × `attention_width`, `kv_width`, and twice the width of the feed-forward blocks that it goes through: 34nh/t in a plain model. Half that under FP8, or 2nh/t with `recompute = "full"`. Unfused attention that is not recomputed adds 5 for each score. |
+| each layer that a micro-batch has yet to go back through | For each token, 2/t for each element of 2 × `attention_width`, `kv_width`, and twice the width of the feed-forward blocks that it goes through. And 2 for each of 5 × `hidden` and of its copies for experts, or 2/t with `parallel.sequence`. In a plain model that is nh(10 + 24/t), or 34nh/t. The experts' parts are those of the busiest rank. Half that under FP8, or only the input with `recompute = "full"`. Unfused attention that is not recomputed adds 5 for each score. |
+| the layer that is being computed again | all that it did not keep |
+| the output layer, for each micro-batch that has yet to go back through it | 4nV/t |
 
-A library's buffers and the output layer's results are left out, so leave some room.
+A library's buffers are left out, so leave some room.

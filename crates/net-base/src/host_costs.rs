@@ -76,8 +76,8 @@ impl HostCosts {
         }
     }
 
-    /// Reports the costs that are given for work which no traffic entry does.
-    pub fn ignore_unused(&self, has_job: bool, needs_flops: bool, inputs: &mut dyn Inputs) {
+    /// Reports the costs that are given for work which no traffic entry does. Entries have read the `gpu_keys`.
+    pub fn ignore_unused(&self, has_job: bool, gpu_keys: &[&str], inputs: &mut dyn Inputs) {
         let of_collectives = [
             ("host.reduce_rate", self.reduce_rate.is_some()),
             ("host.copy_rate", self.copy_rate.is_some()),
@@ -90,8 +90,16 @@ impl HostCosts {
         if library.has_costs() && library.kind.is_some_and(|kind| kind != LibraryKind::Gpu) {
             inputs.ignore("host.library", "only the library \"gpu\" has costs of its own");
         }
-        if self.flops.is_some() && !needs_flops {
-            inputs.ignore("host.flops", "no traffic entry gives its computations as counts of operations");
+        for (key, is_given, reason) in [
+            ("flops", self.flops.is_some(), "gives its computations as counts of operations"),
+            ("attention_flops", self.attention_flops.is_some(), "trains with fused attention"),
+            ("memory", self.memory.is_some(), "trains or serves a model"),
+            ("memory_bandwidth", self.memory_bandwidth.is_some(), "reads a GPU's memory at that rate"),
+            ("library.overlap_cost", library.overlap_cost.is_some(), "trains a model"),
+        ] {
+            if is_given && !gpu_keys.contains(&key) {
+                inputs.ignore(&format!("host.{key}"), &format!("no traffic entry {reason}"));
+            }
         }
     }
 

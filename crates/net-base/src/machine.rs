@@ -22,6 +22,7 @@ struct Generation {
     hop: u64,
     share: f64,
     reduction_share: Option<f64>,
+    has_fp8: bool,
 }
 
 const AMPERE: Generation = Generation {
@@ -31,6 +32,7 @@ const AMPERE: Generation = Generation {
     hop: 1330,
     share: 0.679,
     reduction_share: None,
+    has_fp8: false,
 };
 const HOPPER: Generation = Generation {
     products: 0.705,
@@ -39,6 +41,7 @@ const HOPPER: Generation = Generation {
     hop: 560,
     share: 0.736,
     reduction_share: Some(0.637),
+    has_fp8: true,
 };
 const BLACKWELL: Generation = Generation {
     products: 0.572,
@@ -47,6 +50,7 @@ const BLACKWELL: Generation = Generation {
     hop: 1250,
     share: 0.656,
     reduction_share: Some(0.496),
+    has_fp8: true,
 };
 
 /// Fitted to InfiniBand and RoCE.
@@ -95,6 +99,7 @@ impl Machine {
             memory_bandwidth: given
                 .memory_bandwidth
                 .or(flops.is_finite().then(|| gigabytes_a_second(memory_rate))),
+            lacks_fp8: !generation.has_fp8,
             library: LibraryChoice::Table(self.library(given.library())),
             ..given
         }

@@ -29,6 +29,7 @@ pub mod round_trip;
 pub mod router;
 pub mod scenario;
 pub mod scheduling;
+mod shared_gpus;
 pub mod switch;
 mod time_scales;
 pub mod transit;

@@ -169,7 +169,12 @@ impl Network {
     /// What is doubtful in the design, whatever a run shows.
     pub fn warnings(&self) -> Vec<Warning> {
         let of_traffic = self.traffic.iter().flat_map(|pattern| pattern.warnings());
-        self.topology.unused_ports().into_iter().chain(of_traffic).collect()
+        self.topology
+            .unused_ports()
+            .into_iter()
+            .chain(of_traffic)
+            .chain(crate::shared_gpus::warning(self))
+            .collect()
     }
 
     pub fn planes(&self) -> u16 {

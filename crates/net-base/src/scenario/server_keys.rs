@@ -27,7 +27,7 @@ pub struct ServerKeys {
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Machine {
-    /// Eight A100s of 80 GB, with ports of 300 GB/s.
+    /// Eight A100s of 80 GB, with ports of 300 GB/s. They have no FP8.
     DgxA100,
     /// Eight H100s of 80 GB, with ports of 450 GB/s.
     DgxH100,
@@ -93,12 +93,16 @@ pub struct HostCosts {
     pub flops: Option<f64>,
     /// The same for fused attention in training. Default: `flops`.
     pub attention_flops: Option<f64>,
-    /// A GPU's memory. A training job that needs more gets a warning. Default: no limit.
+    /// A GPU's memory. A model that needs more gets a warning, and inference keeps no more caches than fit. Default: no limit.
     pub memory: Option<Bytes>,
-    /// How fast a GPU reads and writes its memory, in training and inference. Default: in training, no limit.
+    /// How fast a GPU reads and writes its memory, in training, inference and Chakra traces. Default: but for
+    /// inference, no limit.
     pub memory_bandwidth: Option<Bandwidth>,
     /// The library that does collectives.
     pub library: LibraryChoice,
+    /// Only a machine says so.
+    #[serde(skip)]
+    pub lacks_fp8: bool,
 }
 
 #[derive(Clone, Copy, Debug, JsonSchema)]

@@ -76,8 +76,9 @@ pub struct Blueprint<'a> {
     pub scope: Scope,
     /// Whether it has asked for the host's costs, as every job does.
     pub is_job: Cell<bool>,
-    /// Whether it gives computations as counts of operations.
-    pub needs_flops: bool,
+    /// The keys of `[host]` about a GPU that it has read.
+    #[doc(hidden)]
+    pub gpu_keys: Vec<&'static str>,
     /// Whether its kind lets an endpoint have several ranks, and the key to blame if one has them all the same.
     may_share: Cell<bool>,
     sharing_key: String,
@@ -88,7 +89,7 @@ impl<'a> Blueprint<'a> {
     pub fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
         let Entry { name, start, members, is_counted, after, sharing_key, random, seed } = entry;
         let scope = Scope { after, start, seed, selections: vec![members.clone()] };
-        let (is_job, needs_flops, may_share) = Default::default();
+        let (is_job, gpu_keys, may_share) = Default::default();
         Self {
             keys,
             members,
@@ -100,7 +101,7 @@ impl<'a> Blueprint<'a> {
             fabric,
             scope,
             is_job,
-            needs_flops,
+            gpu_keys,
             sharing_key,
             may_share,
         }
@@ -211,11 +212,16 @@ impl<'a> Blueprint<'a> {
 
     /// For an entry that gives its computations as counts of operations.
     pub(super) fn require_flops(&mut self) -> Result<(), Invalid> {
-        self.needs_flops = true;
+        self.gpu_keys.push("flops");
         let problem =
             format!("{} counts the operations that it computes, so it needs their rate", self.keys.0);
         let fix = "give it, as in `host.flops = 4e14`, or `inf` if computing is to take no time";
         self.fabric.host.flops.map(drop).ok_or_else(|| Invalid::new("host.flops", problem, fix))
+    }
+
+    pub(super) fn gpu_memory(&mut self) -> Option<Bytes> {
+        self.gpu_keys.push("memory");
+        self.fabric.host.memory
     }
 
     /// The endpoint that one of its keys names.

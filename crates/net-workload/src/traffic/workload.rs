@@ -79,6 +79,11 @@ pub trait Workload: Send + Sync {
         Vec::new()
     }
 
+    /// The endpoints at which it takes a whole GPU's time and memory.
+    fn gpus(&self) -> Vec<EndpointId> {
+        Vec::new()
+    }
+
     /// Lines about it for `warpsim check`.
     fn describe(&self) -> Vec<String> {
         Vec::new()

@@ -33,7 +33,7 @@ pub fn add_traffic(
         traffic::settle(&common, &servers, network.seed, (numbering, network.servers.size), inputs)?;
     let (topology, shape) = Kinds::installed().topologies.select(&given.topology, topology::KEYS)?;
     let lattice = shape.parse::<LatticeKeys>().ok().map(|it| it.dimensions);
-    let (mut has_job, mut needs_flops) = (false, false);
+    let (mut has_job, mut gpu_keys) = (false, Vec::new());
     for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
         let fabric = Fabric {
             topology: &*network.topology,
@@ -58,12 +58,12 @@ pub fn add_traffic(
         blueprint.check_after(pattern.sequencing(), |earlier| network.traffic[earlier].sequencing())?;
         network.traffic.push(pattern);
         has_job |= blueprint.is_job.get();
-        needs_flops |= blueprint.needs_flops;
+        gpu_keys.extend(blueprint.gpu_keys);
         let scope = blueprint.scope;
         scope.selections.iter().for_each(|members| pool.take(members));
         network.traffic_scopes.push(scope);
     }
-    given.host.ignore_unused(has_job, needs_flops, inputs);
+    given.host.ignore_unused(has_job, &gpu_keys, inputs);
     Ok(reducing.into_inner())
 }
 

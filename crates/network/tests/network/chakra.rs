@@ -43,7 +43,8 @@ fn a_node_starts_when_all_that_it_depends_on_have_finished() {
     let run = trace(&[&first, &second]).check();
     let end = 5_000_000 + LATENCY_PS + PACKET_PS + 1_000_000;
     assert_eq!(run.count("traffic/0/iteration_time_ps"), end);
-    assert_eq!(run.count("traffic/0/exposed_communication_ps"), end - 6_000_000 / 2);
+    assert_eq!(run.count("traffic/0/exposed_communication_ps"), LATENCY_PS + PACKET_PS);
+    assert_eq!(run.count("traffic/0/bubble_ps"), 6_000_000 / 2);
     assert_eq!(["sends", "send_bytes"].map(|key| run.count(&format!("traffic/0/{key}"))), [1, 1200]);
 }
 

@@ -95,6 +95,16 @@ fn the_kernels_of_a_stream_run_in_the_order_of_their_launch() {
 fn a_trace_of_the_host_alone_is_refused_since_it_would_send_nothing() {
     let nodes = [call("nccl:all_reduce", "")];
     assert_refused(trace(&[&nodes, &nodes]), "node 0 (nccl:all_reduce): it calls NCCL");
+    for name in ["gloo:all_reduce", "mpi:all_gather", "c10d::allreduce_"] {
+        let nodes = [call(name, "")];
+        assert_refused(trace(&[&nodes, &nodes]), "the file has no node that communicates");
+    }
+}
+
+#[test]
+fn a_call_over_gloo_beside_kernels_that_communicate_has_a_warning() {
+    let nodes = [call("gloo:barrier", ""), Node::collective(ALLGATHER, 1200, "")];
+    assert!(warnings(trace(&[&nodes, &nodes])).contains("(gloo:barrier): it keeps its recorded wait"));
 }
 
 #[test]

@@ -18,7 +18,26 @@ fn the_host_and_the_gpu_work_side_by_side_and_each_does_one_thing_at_a_time() {
     assert_eq!(time(&trace(&[&[gpu.clone(), host.clone()]])), 10 * MICROSECOND);
     let run = trace(&[&[host.clone(), gpu, host]]).check();
     assert_eq!(run.count("traffic/0/iteration_time_ps"), 14 * MICROSECOND);
-    assert_eq!(run.count("traffic/0/exposed_communication_ps"), 4 * MICROSECOND);
+    assert_eq!(run.count("traffic/0/bubble_ps"), 4 * MICROSECOND);
+}
+
+#[test]
+fn only_what_a_perfect_network_would_save_is_exposed_communication() {
+    let nodes =
+        |micros| [Node::compute(micros, 0).on_host(), Node::of_type(2, 5).after(0), swap("").after(1)];
+    let run = trace(&[&nodes(7), &nodes(9)]).check();
+    assert_eq!(run.count("traffic/0/iteration_time_ps"), 14 * MICROSECOND + SWAP_PS);
+    assert_eq!(run.count("traffic/0/exposed_communication_ps"), SWAP_PS);
+}
+
+#[test]
+fn a_computation_reads_its_bytes_at_the_hosts_rate_unless_its_entry_has_one() {
+    let study = trace(&[&[Node::compute(0, 1).with_number("tensor_size", 3000)]])
+        .with("host.memory_bandwidth = '8Gbps'");
+    assert_eq!(
+        [time(&study), time(&with_keys(study, "memory_bandwidth = '24Gbps'"))],
+        [3 * MICROSECOND, MICROSECOND]
+    );
 }
 
 #[test]

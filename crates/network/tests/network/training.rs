@@ -324,3 +324,19 @@ fn long_sequences_get_fewer_operations_a_second_than_short_ones_as_in_llama_3s_r
     });
     assert!(long < short, "long sequences are too fast: {long} against {short}");
 }
+
+#[test]
+fn the_output_layers_weights_and_gradients_move_beside_the_layers_work_and_the_embeddings_do_not() {
+    let [table, layer] = ["512KiB", "1536KiB"].map(|size| {
+        times(
+            &switch(2)
+                .traffic(&format!("kind = 'collective', operation = 'allgather', size = '{size}'"))
+                .run(),
+        )[0]
+    });
+    for sharding in ["optimizer", "full"] {
+        let keys =
+            format!("layers = 3, batch = 2, vocabulary = 1024, parallel.data = 2, sharding = '{sharding}'");
+        assert_near(times(&training(&keys).check())[1], 2.0 * (table + layer), 0.01);
+    }
+}

@@ -79,10 +79,14 @@ fn memory_counts_weights_gradients_and_the_optimiser_as_they_are_sharded_and_the
     for (keys, expected) in [
         ("parallel.data = 4", 8 * (16 * WEIGHTS + 34 * INPUT)),
         ("parallel.data = 4, gradient_element = '4B', precision = 'fp8'", 8 * (18 * WEIGHTS + 17 * INPUT)),
-        ("parallel.data = 4, sharding = 'optimizer', recompute = 'full'", 8 * (7 * WEIGHTS + 2 * INPUT)),
+        (
+            "parallel.data = 4, sharding = 'optimizer', recompute = 'full'",
+            8 * (7 * WEIGHTS + 2 * INPUT) + 32 * INPUT,
+        ),
         ("parallel.data = 4, sharding = 'full'", 8 * (4 * WEIGHTS + 34 * INPUT) + 2 * 4 * WEIGHTS),
-        ("parallel = { tensor = 2, pipeline = 4 }", 2 * (16 * WEIGHTS + 4 * 34 * INPUT) / 2),
-        ("vocabulary = 100", 8 * (16 * WEIGHTS + 34 * INPUT) + 16 * 2 * 100 * 256),
+        ("parallel = { tensor = 2, pipeline = 4, sequence = true }", 2 * (16 * WEIGHTS + 4 * 34 * INPUT) / 2),
+        ("parallel.tensor = 8", 8 * (2 * WEIGHTS + (10 + 24 / 8) * INPUT)),
+        ("vocabulary = 100", 8 * (16 * WEIGHTS + 34 * INPUT) + 16 * 2 * 100 * 256 + 4 * 128 * 100),
     ] {
         let study = training(&format!("layers = 8, batch = 4, {keys}")).with("transport.mtu = '8KiB'");
         for (room, warns) in [(expected, false), (expected - 1, true)] {
@@ -112,24 +116,24 @@ fn a_few_layers_of_a_preset_have_their_share_of_its_output_layer() {
 fn what_a_layer_keeps_follows_from_its_shape() {
     let kept = |keys: &str| {
         let memory = |more| {
-            training(&format!("layers = 1, batch = 1, {keys}{more}")).run().count("traffic/0/memory_bytes")
+            training(&format!("layers = 2, batch = 1, {keys}{more}")).run().count("traffic/0/memory_bytes")
         };
         (memory("") - memory(", recompute = 'full'") + 2 * INPUT) / (2 * 128)
     };
     assert_eq!(kept("feed_forward = 600, gated = true, heads = 8, kv_heads = 1"), 7 * 256 + 64 + 2 * 600);
     assert_eq!(
         kept("feed_forward = 100, experts = 8, experts_per_token = 3, shared_experts = 1"),
-        9 * 256 + 2 * 400
+        9 * 256 + 3 * 256 + 2 * 400
     );
 }
 
-/// Expected to fail: a stage's memory counts the mean rank's tokens.
 #[test]
-#[should_panic(expected = "the skew takes no memory")]
 fn the_busiest_experts_keep_more_activations() {
     let [even, skewed] = [0, 1].map(|skew| {
         let keys = format!("layers = 1, batch = 8, experts = 8, parallel.expert = 8, expert_skew = {skew}");
         training(&keys).run().count("traffic/0/memory_bytes")
     });
-    assert!(skewed > even, "the skew takes no memory");
+    // The most popular of eight experts gets 280 in 761 of the copies, where the mean is one in eight.
+    let of_copies = 2.0 * (2 * INPUT + 2 * 2 * 4 * INPUT) as f64;
+    assert_near((skewed - even) as f64, (8.0 * 280.0 / 761.0 - 1.0) * of_copies, 1e-6);
 }

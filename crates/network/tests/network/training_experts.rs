@@ -96,3 +96,13 @@ fn deepseeks_preset_hides_most_of_its_all_to_alls() {
     });
     assert!(own < 0.15 * plain, "{own} against {plain}");
 }
+
+#[test]
+fn a_token_crosses_once_to_each_server_however_unequal_its_groups_parts() {
+    // Three groups of five lie in parts of 4 + 1, 3 + 2 and 2 + 3, and each token goes to all experts.
+    let keys = "batch = 15, experts = 5, experts_per_token = 5, parallel = { expert = 5, data = 3 }, endpoints.count = 15, \
+                attention_weights = 1, feed_forward = 1";
+    let sent = in_servers(keys).check().rows("messages", ["source", "destination", "bytes"]);
+    let crossing = sent.iter().filter(|[from, to, _]| from / 4 != to / 4 && from / 5 == to / 5);
+    assert_near(crossing.map(|row| row[2]).sum::<u64>() as f64, (15 * 4 * ACTIVATION) as f64, 1e-3);
+}

@@ -66,8 +66,9 @@ fn dualpipe_holds_twice_the_weights_and_sums_the_gradients_of_both_copies() {
     };
     let [single, dual] = ["1f1b", "dualpipe"].map(|it| training(&keys(it)).check());
     let (weights, input) = (12 * 256 * 256, 128 * 256 * 2);
-    assert_eq!(single.count("traffic/0/memory_bytes"), 16 * weights + 4 * input);
-    assert_eq!(dual.count("traffic/0/memory_bytes"), 2 * 16 * weights + 5 * input);
+    // The layer that is computed again has 16 times its input besides.
+    assert_eq!(single.count("traffic/0/memory_bytes"), 16 * weights + (4 + 16) * input);
+    assert_eq!(dual.count("traffic/0/memory_bytes"), 2 * 16 * weights + (5 + 16) * input);
     assert_eq!(dual.count("bytes_delivered") - single.count("bytes_delivered"), 4 * 2 * 2 * weights);
 }
 
@@ -160,5 +161,28 @@ fn a_straggler_or_a_busy_expert_moves_no_exposed_time_to_another_kind() {
         let run = study.with("links.bandwidth = '40Gbps'\ntransport.mtu = '8KiB'").run();
         let by_kind = &run.json["traffic"][0]["exposed_by_kind_ps"];
         assert!(exposed(&run, kind) > least * split(&run)[2], "{keys}: {by_kind}");
+    }
+}
+
+/// What is booked to the pipeline, and what a fabric gains that is a hundred times as fast. No other kind leaves a server.
+fn booked_and_gained(keys: &str, rate: u32) -> [f64; 3] {
+    let study = training(keys)
+        .with("servers = { endpoints = 2, scale_up = { bandwidth = '10Gbps', latency = '200ns' } }")
+        .with("transport.mtu = '8KiB'");
+    let [run, fast] =
+        [rate, 100 * rate].map(|rate| study.with(&format!("links.bandwidth = '{rate}Gbps'")).run());
+    let gain = run.real("traffic/0/iteration_time_ps") - fast.real("traffic/0/iteration_time_ps");
+    [exposed(&run, "pipeline"), gain, split(&run)[2]]
+}
+
+#[test]
+fn the_pipeline_gets_what_its_sends_cost_and_no_other_kinds_time() {
+    for (keys, rate) in [
+        ("layers = 8, batch = 8, sharding = 'full', parallel = { data = 2, pipeline = 4 }", 400),
+        ("layers = 8, batch = 8, vocabulary = 8192, parallel = { tensor = 2, pipeline = 8 }", 2),
+        ("layers = 8, batch = 4, parallel = { tensor = 2, pipeline = 4 }", 2),
+    ] {
+        let [booked, gain, all] = booked_and_gained(keys, rate);
+        assert!((booked - gain).abs() < 0.25 * gain + 0.005 * all, "{keys}: {booked} for {gain}, of {all}");
     }
 }

@@ -99,7 +99,10 @@ impl<P: Program> Job<P> {
         let rank = ranks.at(slot);
         let mut turn = self.turn(rank, host);
         match source {
-            Some(source) => turn.on_message(source, tag)?,
+            Some(source) => {
+                self.program.note_arrival(turn.rank.progress_mut(), tag);
+                turn.on_message(source, tag)?
+            }
             None => turn.on_timer(tag)?,
         }
         if rank.has_finished() && ranks.iter().all(Rank::has_finished) {
@@ -235,6 +238,11 @@ impl<P: Program> Workload for Job<P> {
 
     fn warnings(&self) -> Vec<Warning> {
         self.program.warnings()
+    }
+
+    fn gpus(&self) -> Vec<EndpointId> {
+        let has_any = self.program.has_gpus() && self.extent.iterations > 0;
+        self.members.iter().take(if has_any { self.extent.ranks as usize } else { 0 }).collect()
     }
 
     fn describe(&self) -> Vec<String> {

@@ -52,6 +52,14 @@ pub trait Program: Send + Sync {
 
     fn hear(&self, _rank: u32, _progress: &mut Self::Progress, _news: News) {}
 
+    /// A message has arrived, whether or not its task has begun.
+    fn note_arrival(&self, _progress: &mut Self::Progress, _tag: u32) {}
+
+    /// Whether each rank has a whole GPU to itself.
+    fn has_gpus(&self) -> bool {
+        false
+    }
+
     /// Whether a message with [`CONFIRMED`] in its tag is confirmed to its sender as it arrives. Its other bits must then be
     /// no other message's tag, and an endpoint must have just one rank.
     fn confirms(&self) -> bool {

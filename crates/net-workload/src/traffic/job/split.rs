@@ -16,6 +16,11 @@ pub struct Split {
 }
 
 impl Split {
+    /// An iteration takes so long on an ideal network.
+    pub fn set_ideal(&mut self, time: u64) {
+        self.bubble = time.clamp(self.computing, self.iteration) - self.computing;
+    }
+
     pub fn exposed(&self) -> u64 {
         self.iteration - self.computing - self.bubble
     }

@@ -179,6 +179,10 @@ impl Layers {
 impl Program for Layers {
     type Progress = [Position; 2];
 
+    fn has_gpus(&self) -> bool {
+        true
+    }
+
     fn begin(&self, _: u32) -> Self::Progress {
         Default::default()
     }

@@ -19,7 +19,8 @@ pub struct ChakraKeys {
     /// The grid of ranks that a Chakra trace's `involved_dim` refers to, like ASTRA-sim's `npus_count`. The first varies
     /// fastest. Default: none.
     pub dimensions: Option<Vec<u32>>,
-    /// A Chakra computation with no duration takes at least the time for its `tensor_size` at this rate. Default: no limit.
+    /// A Chakra computation with no duration takes at least the time for its `tensor_size` at this rate.
+    /// Default: `host.memory_bandwidth`, or no limit.
     pub memory_bandwidth: Option<Bandwidth>,
     /// The rate of a Chakra trace's loads, stores and file operations. Those that have a size and no duration need it.
     /// Default: none.

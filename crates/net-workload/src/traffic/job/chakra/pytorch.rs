@@ -7,6 +7,8 @@ use super::keys::Flaw;
 
 /// A kernel's call of the library is no more than so many callers above it.
 const DEEPEST_CALL: usize = 4;
+/// How the calls begin of those of PyTorch's back ends for which the converter writes no node that communicates.
+const HOST_LIBRARIES: [&str; 3] = ["gloo:", "mpi:", "ucc:"];
 
 #[derive(Deserialize)]
 pub struct ProcessGroup {
@@ -55,7 +57,11 @@ pub fn stream(node: &Node) -> Option<u64> {
 /// The first node whose wait for the network the file does not record, and what is wrong with it. `dependencies` are the
 /// file's own, in order: the places of a node and of one that waits for it.
 pub fn lost_wait(nodes: &[Node], dependencies: &[(u32, u32)]) -> Option<String> {
+    const RECORDED: &str = "it keeps its recorded wait, however fast the network is";
     let first = nodes.iter().position(Node::communicates)?;
+    if let Some(call) = nodes.iter().find(|node| !node.communicates() && calls(node, &HOST_LIBRARIES)) {
+        return Some(format!("{}: {RECORDED}", call.describe()));
+    }
     let last_local = nodes.iter().rposition(|node| !node.communicates())?;
     let is_awaited = |place: usize| {
         let waiters = &dependencies[dependencies.partition_point(|&(on, _)| (on as usize) < place)..];
@@ -68,9 +74,7 @@ pub fn lost_wait(nodes: &[Node], dependencies: &[(u32, u32)]) -> Option<String> 
             true if !is_awaited(place) => {
                 "no computation waits for it, so it may overlap more than it really did"
             }
-            false if node.name.ends_with("Synchronize") => {
-                "it keeps its recorded wait, however fast the network is"
-            }
+            false if node.name.ends_with("Synchronize") => RECORDED,
             _ => return None,
         };
         Some(format!("{}: {problem}", node.describe()))
@@ -79,12 +83,28 @@ pub fn lost_wait(nodes: &[Node], dependencies: &[(u32, u32)]) -> Option<String> 
 
 /// Refuses a trace of the host alone, which would run with none of its communication.
 pub fn check_kernels(nodes: &[Node]) -> Result<(), (&Node, Flaw)> {
-    match nodes.iter().find(|node| node.name.starts_with("nccl:")) {
-        Some(call) if !nodes.iter().any(Node::communicates) => {
-            let fix =
-                "join the host's trace and the GPU's with `chakra_trace_link`, and convert what that writes";
-            Err((call, Flaw::new("it calls NCCL, but the file has no node that communicates".into(), fix)))
-        }
-        _ => Ok(()),
+    const JOIN: &str =
+        "join the host's trace and the GPU's with `chakra_trace_link`, and convert what that writes";
+    const RECORD: &str =
+        "record the job with NCCL, since the converter finds communication only in a GPU's kernels";
+    if nodes.iter().any(Node::communicates) {
+        return Ok(());
     }
+    for (libraries, what, fix) in [
+        (&["nccl:"][..], "NCCL", JOIN),
+        (&HOST_LIBRARIES, "a library on the host", RECORD),
+        (&["c10d::", "_c10d_functional::"], "for communication", JOIN),
+    ] {
+        if let Some(call) = nodes.iter().find(|node| calls(node, libraries)) {
+            return Err((
+                call,
+                Flaw::new(format!("it calls {what}, but the file has no node that communicates"), fix),
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn calls(node: &Node, libraries: &[&str]) -> bool {
+    libraries.iter().any(|prefix| node.name.starts_with(prefix))
 }

@@ -8,11 +8,13 @@ use warpsim_model::{Bytes, Invalid, Portable, Random, SharedBytes};
 use super::files::Files;
 use super::graph::Graph;
 use super::keys::ChakraKeys;
-use super::linking;
+use super::{linking, turns};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::pattern::Job;
 use crate::traffic::job::program::{Group, Program, Resource, Task};
+use crate::traffic::job::split::Split;
+use crate::traffic::tally::Totals;
 
 pub struct Replay {
     graph: Graph<SharedBytes>,
@@ -85,6 +87,14 @@ impl Program for Replay {
                 progress.inputs.insert(waiter, inputs);
             }
         }
+    }
+
+    fn has_gpus(&self) -> bool {
+        true
+    }
+
+    fn divide(&self, split: &mut Split, _: &Totals) {
+        split.set_ideal(turns::ideal_time(&self.graph).0);
     }
 
     fn confirms(&self) -> bool {

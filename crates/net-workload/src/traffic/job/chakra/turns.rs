@@ -3,6 +3,8 @@
 //! All members must keep the same order, or each could wait in a different collective. That of the files won't do: a
 //! generated trace may list a collective ahead of one that it depends on. So the trace is played once on an idle network,
 //! and the order is that in which they become ready there. It is one in which all can run, so it adds no cycle.
+//!
+//! Played on a network that takes no time, it also tells how much of an iteration no network could save.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -18,16 +20,30 @@ use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::program::{Bookings, Resource, Task};
 use crate::traffic::volume::LONGEST;
 
-struct Play<'a> {
-    graph: &'a Graph,
+struct Play<'a, B> {
+    graph: &'a Graph<B>,
     /// By node: how many inputs it lacks, and when it had the latest.
     missing: Vec<(u32, Time)>,
     /// By time. Collectives go after all else of their moment, so that those of one moment keep the order of their ids.
     ready: BinaryHeap<Reverse<(Time, bool, u32)>>,
+    end: Time,
 }
 
 /// It returns false, and changes nothing, if the graph has a cycle.
 pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
+    let Some((turns, _)) = play(graph, Some(entry)) else { return false };
+    turns.into_iter().for_each(|(earlier, later)| graph.put_in_turn(earlier, later));
+    true
+}
+
+/// How long it takes if its communication takes no time.
+pub fn ideal_time(graph: &Graph<impl AsRef<[u8]>>) -> Time {
+    play(graph, None).map_or(Time::ZERO, |(_, end)| end)
+}
+
+/// The pairs of nodes that follow each other in a group, and the end, unless it has a cycle. Without an `entry`, the network
+/// takes no time.
+fn play(graph: &Graph<impl AsRef<[u8]>>, entry: Option<&Blueprint>) -> Option<(Vec<(u32, u32)>, Time)> {
     let mut bookings = vec![Bookings::default(); graph.outline.ranks.len()];
     let (mut missing, mut receives) = (Vec::with_capacity(graph.nodes().len()), HashMap::default());
     for ((node, task), vertex) in graph.tasks().zip(graph.nodes()) {
@@ -37,7 +53,7 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
             missing[node as usize].0 += 1;
         }
     }
-    let mut play = Play { graph, missing, ready: BinaryHeap::new() };
+    let mut play = Play { graph, missing, ready: BinaryHeap::new(), end: Time::ZERO };
     (0..play.missing.len() as u32).for_each(|node| play.offer(node));
     // The members that have come to each collective, by its tag. And each group's latest collective, with its end.
     let (mut gathered, mut latest) =
@@ -52,7 +68,8 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
             }
             Task::Send { to, size, tag } => {
                 let from = play.graph.rank_of(node);
-                let (port, time) = sending([from, to], size, entry);
+                let (port, time) =
+                    entry.map_or((Resource::Nic, Time::ZERO), |it| sending([from, to], size, it));
                 let end = bookings[from as usize].book(Some(port), now, time).saturating_add(time);
                 play.finish(node, end);
                 play.give_input(receives[&tag], end);
@@ -64,7 +81,7 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
                     let mut members = gathered.remove(&first_tag).unwrap_or_default();
                     members.sort_unstable();
                     let (before, free_at) = latest.remove(&group.first).unwrap_or_default();
-                    let end = now.max(free_at) + duration(&collective, entry);
+                    let end = now.max(free_at) + entry.map_or(Time::ZERO, |it| duration(&collective, it));
                     members.iter().for_each(|&member| play.finish(member, end));
                     turns.extend(before.into_iter().zip(members.iter().copied()));
                     latest.insert(group.first, (members, end.min(LONGEST)));
@@ -73,9 +90,7 @@ pub fn assign(graph: &mut Graph, entry: &Blueprint) -> bool {
             _ => play.finish(node, now),
         }
     }
-    let has_ended = play.missing.iter().all(|&(inputs, _)| inputs == 0);
-    turns.into_iter().filter(|_| has_ended).for_each(|(earlier, later)| graph.put_in_turn(earlier, later));
-    has_ended
+    play.missing.iter().all(|&(inputs, _)| inputs == 0).then_some((turns, play.end))
 }
 
 /// The port by which a message between two ranks leaves, and how long that takes.
@@ -96,8 +111,9 @@ fn duration(collective: &Collective, entry: &Blueprint) -> Time {
     Time(estimate.time_of_each(collective.ranks) as u64).min(LONGEST_DELAY)
 }
 
-impl Play<'_> {
+impl<B: AsRef<[u8]>> Play<'_, B> {
     fn finish(&mut self, node: u32, time: Time) {
+        self.end = self.end.max(time);
         for waiter in self.graph.waiters_of(node) {
             self.give_input(waiter, time);
         }

@@ -33,9 +33,9 @@ impl Rate {
     }
 
     /// The picoseconds for so many bytes, unless there are some and the scenario has no rate.
-    fn time_for(&mut self, bytes: f64) -> Option<f64> {
+    fn time_for(&mut self, bytes: f64, default: Option<Bandwidth>) -> Option<f64> {
         self.is_used |= bytes > 0.0;
-        let time = self.given.map(|rate| bytes * BIT_PICOSECONDS_PER_BYTE as f64 / rate.0 as f64);
+        let time = self.given.or(default).map(|rate| bytes * BIT_PICOSECONDS_PER_BYTE as f64 / rate.0 as f64);
         time.or((bytes == 0.0).then_some(0.0))
     }
 }
@@ -81,10 +81,10 @@ impl Work {
         self.needs_flops |= operations > 0;
         let tensor = node.number("tensor_size")?.unwrap_or(0) as f64 * self.element.0 as f64;
         let moving = if node.kind == format::COMPUTE {
-            self.memory.time_for(tensor).unwrap_or(0.0)
+            self.memory.time_for(tensor, self.costs.memory_bandwidth).unwrap_or(0.0)
         } else {
             let bytes = node.file_bytes().map_or(tensor, |bytes| bytes as f64);
-            self.storage.time_for(bytes).ok_or_else(|| {
+            self.storage.time_for(bytes, None).ok_or_else(|| {
                 let fix = "give its rate, as in `storage_bandwidth = \"200Gbps\"`";
                 Flaw::new(format!("it moves {bytes} bytes, and has no duration"), fix)
                     .of_key(self.storage.key)
@@ -107,6 +107,9 @@ impl Work {
         {
             entry.ignore(rate.key, "no such node of the trace has a size and lacks a duration");
         }
+        entry
+            .gpu_keys
+            .extend((self.memory.is_used && self.memory.given.is_none()).then_some("memory_bandwidth"));
         if self.needs_flops { entry.require_flops() } else { Ok(()) }
     }
 }

@@ -15,9 +15,10 @@ use crate::traffic::collectives::collective::{Algorithm, Collective, Operation};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::grid::Kind::{Expert, Pipeline, Tensor};
-use crate::traffic::job::transformer::grid::share;
+use crate::traffic::job::transformer::memory::Memory;
 use crate::traffic::job::transformer::presets::Preset;
-use crate::traffic::job::transformer::{ModelKeys, Transformer, experts};
+use crate::traffic::job::transformer::shard::Shard;
+use crate::traffic::job::transformer::{ModelKeys, Transformer, placement};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::{Blueprint, Members, Selection};
 
@@ -46,7 +47,7 @@ impl Inference {
         Both(shape, Both(given, requests)): Both<ModelKeys, Both<ServingKeys, RequestKeys>>,
         entry: &mut Blueprint,
     ) -> Result<Self, Invalid> {
-        let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
+        let (keys, model) = (entry.keys, Transformer::new(&shape, entry)?);
         shape.algorithm.check(entry)?;
         entry.require_flops()?;
         entry.check_shared_endpoints()?;
@@ -55,12 +56,14 @@ impl Inference {
         let limit = |key, value: Option<u64>, each: u64| {
             keys.within(key, value.unwrap_or(MOST.min(each * u64::from(grid.degree(Expert)))), 1..=MOST)
         };
-        let limits = Limits {
-            requests: limit("batch", given.batch, 256)?,
-            tokens: limit("batch_tokens", given.batch_tokens, 8192)?,
-        };
-        let loads = experts::loads(&model, grid.degree(Expert), &mut entry.random);
+        let (batch, tokens) =
+            (limit("batch", given.batch, 256)?, limit("batch_tokens", given.batch_tokens, 8192)?);
+        let (loads, shard) = (model.loads(grid, entry), Shard::new(&model, grid));
         let requests = requests.draw(entry)?;
+        let (memory, cached) = memory(&model, &shard, grid.degree(Pipeline), &requests, entry);
+        let limits = Limits { requests: batch, tokens, cached };
+        let mut warnings = placement::warnings(grid, ranks, entry);
+        warnings.extend(memory.warning("Split it more.", entry));
         let most_tokens =
             requests.iter().map(|it| it.prompt.into()).fold(limits.tokens, u64::max) + limits.requests;
         let [tensor, expert] =
@@ -83,14 +86,26 @@ impl Inference {
             sums.iter().chain([&route]).filter(|it| it.ranks > 1).map(|it| (it.operation, it.algorithm));
         shape.algorithm.ignore_unless_taken(taken, entry);
         let operation_time = entry.host_costs().computing(1.0);
+        entry.gpu_keys.extend(given.memory_bandwidth.is_none().then_some("memory_bandwidth"));
         let byte_time = match given.memory_bandwidth.or(entry.host_costs().memory_bandwidth) {
             Some(rate) => {
                 BIT_PICOSECONDS_PER_BYTE as f64 / keys.within("memory_bandwidth", rate, BANDWIDTHS)?.0 as f64
             }
             None => OPERATIONS_PER_BYTE * operation_time,
         };
-        let element_time = model.element.0 as f64 * byte_time;
-        let passes = Passes { model, instances, requests, loads, sums, route, operation_time, element_time };
+        let passes = Passes {
+            model,
+            shard,
+            instances,
+            requests,
+            loads,
+            sums,
+            route,
+            operation_time,
+            byte_time,
+            memory,
+            warnings,
+        };
         let (estimate, pass_count) = estimate(&passes, limits, most_tokens as f64, entry);
         // A rank computes twice for each layer. A message through shared ports has a head, a tail, and an alarm at either port.
         let ranks_of_a_layer = passes.instances.grid.ranks / passes.instances.grid.degree(Pipeline);
@@ -127,29 +142,38 @@ impl ServingKeys {
                 "use 1, and raise `parallel.tensor`",
             ));
         }
-        let pools = self.pools(entry)?;
-        let fewest = pools.iter().map(|(_, pool)| pool.count).min().unwrap_or(0);
+        let mut pools = self.pools(entry)?;
+        let fewest = pools.iter().map(|(pool, _)| pool.count).min().unwrap_or(0);
         let grid = model.split(&parallel, fewest, keys)?;
         keys.within("parallel.pipeline", grid.degree(Pipeline), 1..=MOST_STAGES)?;
         let mut counts = [0; 2];
-        for (count, (key, pool)) in counts.iter_mut().zip(&pools) {
-            *count = share(keys, key, pool.count, grid.ranks.into(), "the product of `parallel`")?;
+        for (count, (pool, is_counted)) in counts.iter_mut().zip(&mut pools) {
+            if !*is_counted {
+                placement::align(&grid, pool, entry.servers());
+            }
+            *count = pool.count / grid.ranks;
         }
-        entry.members =
-            Members::listed(pools.iter().flat_map(|(_, pool)| pool.iter()).collect()).map_err(|both| {
-                let fix = "keep them apart, or leave out both keys to have each endpoint do both";
-                keys.invalid("decode", format!("{both:?} is in `prefill` too"), fix)
-            })?;
+        let all = |each: [u32; 2]| {
+            let taken =
+                pools.iter().zip(each).flat_map(|((pool, _), count)| pool.iter().take(count as usize));
+            Members::listed(taken.collect())
+        };
+        entry.members = all([u32::MAX; 2]).and(all(counts.map(|it| it * grid.ranks))).map_err(|both| {
+            let fix = "keep them apart, or leave out both keys to have each endpoint do both";
+            keys.invalid("decode", format!("{both:?} is in `prefill` too"), fix)
+        })?;
         Ok(Instances { grid, prefills: counts[0], decodes: counts[1] })
     }
 
-    /// The endpoints of each role, with their key.
-    fn pools(&self, entry: &mut Blueprint) -> Result<Vec<(&'static str, Members)>, Invalid> {
+    /// The endpoints of each role, and whether the scenario says how many they are.
+    fn pools(&self, entry: &mut Blueprint) -> Result<Vec<(Members, bool)>, Invalid> {
         let mut roles = [("prefill", &self.prefill), ("decode", &self.decode)];
         roles.sort_by_key(|(_, given)| given.as_ref().map_or(2, |it| it.is_random().into()));
         let [(first_key, Some(first)), (key, second)] = roles else {
-            return Ok(vec![("endpoints", entry.members.clone())]);
+            return Ok(vec![(entry.members.clone(), entry.is_counted)]);
         };
+        let are_counted =
+            [first.is_counted(), second.as_ref().map_or(entry.is_counted, Selection::is_counted)];
         let first = entry.subset(first_key, first)?;
         let second = match second {
             Some(second) => entry.subset(key, second)?,
@@ -161,10 +185,34 @@ impl ServingKeys {
                 )
             })?,
         };
-        let mut pools = vec![(first_key, first), (key, second)];
-        pools.sort_by_key(|&(key, _)| key == "decode");
+        let mut pools = Vec::from_iter([first, second].into_iter().zip(are_counted));
+        pools.rotate_left((first_key == "decode").into());
         Ok(pools)
     }
+}
+
+/// What the fullest rank needs to serve the longest request, and the tokens of caches that each of its batches has room for.
+/// A model that does not fit has a warning, and no such limit.
+fn memory(
+    model: &Transformer,
+    shard: &Shard,
+    stages: u32,
+    requests: &[Request],
+    entry: &mut Blueprint,
+) -> (Memory, u64) {
+    let layers = f64::from(model.layers.div_ceil(stages));
+    let weights = layers * shard.weights().iter().sum::<f64>() * model.input_element.0 as f64;
+    let of_a_token = layers * shard.kv_width * model.element.0 as f64;
+    let longest = requests.iter().map(|it| it.cached(true)).max().unwrap_or(0);
+    let memory = Memory(vec![
+        (weights, "of weights"),
+        (longest as f64 * of_a_token, "for the longest request's cache"),
+    ]);
+    let room = entry.gpu_memory().filter(|_| memory.fits(entry));
+    (
+        memory,
+        room.map_or(u64::MAX, |room| ((room.0 as f64 - weights) / of_a_token) as u64 / u64::from(stages)),
+    )
 }
 
 /// It takes each prompt to have a pass of its own, and all other passes to have the batch that Little's law gives.
@@ -178,10 +226,11 @@ fn estimate(passes: &Passes, limits: Limits, most_tokens: f64, entry: &Blueprint
         [Tensor, Expert, Pipeline].map(|kind| f64::from(instances.grid.degree(kind))),
         f64::from(model.layers),
     );
-    let weights = layers * (model.attention(1.0, 0.0) + model.feed_forward(1.0, 1.0)) / 2.0;
+    let (weights, weight_time) =
+        (layers * model.active_weights(), model.input_element.0 as f64 * passes.byte_time);
     let decoders = f64::from(if instances.decodes > 0 { instances.decodes } else { instances.prefills });
     let in_progress =
-        outputs * weights * passes.element_time / t / decoders / (last.arrival - entry.start).0.max(1) as f64;
+        outputs * weights * weight_time / t / decoders / (last.arrival - entry.start).0.max(1) as f64;
     let batch = in_progress.clamp(1.0, count.min(limits.requests as f64));
     // The last adds nothing but the largest messages.
     for (times, tokens) in [(count, prompts / count), (outputs / batch, batch), (0.0, most_tokens)] {
@@ -193,17 +242,12 @@ fn estimate(passes: &Passes, limits: Limits, most_tokens: f64, entry: &Blueprint
         let vector = passes.slice(tokens * model.experts_per_token * model.hidden / e);
         estimate.collective(2.0 * times * layers, &Collective { vector, ..passes.route }, entry);
         estimate.messages(times * t * (p - 1.0), passes.slice(tokens * model.hidden), false, entry);
-        estimate.compute(times * weights * passes.element_time.max(2.0 * tokens * passes.operation_time));
+        estimate.compute(times * weights * weight_time.max(2.0 * tokens * passes.operation_time));
     }
     for (times, tokens) in
         [(count, prompts / count), (0.0, most_tokens)].into_iter().filter(|_| instances.decodes > 0)
     {
-        estimate.messages(
-            times * t * p,
-            passes.slice(tokens * (layers / p).ceil() * model.kv_width),
-            false,
-            entry,
-        );
+        estimate.messages(times * t * p, passes.cache(tokens * (layers / p).ceil()), false, entry);
     }
     (estimate, count + outputs / batch)
 }

@@ -10,7 +10,7 @@ mod scheduler;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Portable, Random, Summary};
+use warpsim_model::{Bytes, Impossible, Portable, Random, Summary, Warning};
 
 use self::passes::{Batch, CACHE_TAGS, Passes};
 use self::scheduler::{FIRST_TOKEN, LATER_TOKEN, Limits, Notice, Queues, Scheduler};
@@ -130,6 +130,14 @@ impl Workload for Inference {
 
     fn footprint(&self) -> Bytes {
         self.job.footprint()
+    }
+
+    fn warnings(&self) -> Vec<Warning> {
+        self.job.warnings()
+    }
+
+    fn gpus(&self) -> Vec<EndpointId> {
+        self.job.gpus()
     }
 
     fn describe(&self) -> Vec<String> {

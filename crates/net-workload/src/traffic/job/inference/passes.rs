@@ -1,16 +1,18 @@
 //! A rank's part in a *pass*, which takes a batch through the model and gives each of its requests one more token.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Portable, Random, Time};
+use warpsim_model::{Bytes, Portable, Random, Time, Warning};
 
 use super::instances::{Instances, Role};
 use super::requests::Request;
 use crate::traffic::collectives::collective::Collective;
 use crate::traffic::job::program::{Group, Planned, Program, Task, take_tags};
-use crate::traffic::job::transformer::Transformer;
 use crate::traffic::job::transformer::experts::Way;
 use crate::traffic::job::transformer::grid::Kind::{self, Expert, Pipeline, Tensor};
 use crate::traffic::job::transformer::grid::layers_of_stage;
+use crate::traffic::job::transformer::memory::Memory;
+use crate::traffic::job::transformer::shard::Shard;
+use crate::traffic::job::transformer::{Transformer, bytes};
 
 /// A cache's message has this tag, plus the number of its request. The batches share the tags below it.
 pub const CACHE_TAGS: u32 = 1 << 31;
@@ -37,6 +39,7 @@ const LAYER: [Work; 6] = [
 
 pub struct Passes {
     pub model: Transformer,
+    pub shard: Shard,
     pub instances: Instances,
     pub requests: Vec<Request>,
     /// Of each place in an expert group, over the mean.
@@ -45,9 +48,12 @@ pub struct Passes {
     pub sums: Vec<Collective>,
     /// An expert group's all-to-all for one token.
     pub route: Collective,
-    /// The picoseconds for an operation, and for reading an element from memory.
+    /// The picoseconds for an operation, and for reading a byte from memory.
     pub operation_time: f64,
-    pub element_time: f64,
+    pub byte_time: f64,
+    /// The least that an instance needs.
+    pub memory: Memory,
+    pub warnings: Vec<Warning>,
 }
 
 /// Requests that go through the model together. Its place among a rank's batches is the number of its tasks.
@@ -108,6 +114,11 @@ impl Passes {
         self.model.bytes(elements / f64::from(self.instances.grid.degree(Tensor)))
     }
 
+    /// What a rank has of the keys and values of so many tokens, counted in each of its layers.
+    pub fn cache(&self, tokens: f64) -> Bytes {
+        self.model.bytes(tokens * self.shard.kv_width)
+    }
+
     /// The task at a batch's position, if the rank has one there.
     fn task(&self, rank: u32, number: u32, batch: &mut Batch) -> Option<Task> {
         let grid = &self.instances.grid;
@@ -134,9 +145,7 @@ impl Passes {
             batch.position = u64::MAX;
             return (stage == 0 && stages > 1).then_some(Task::Receive { tag });
         };
-        let size = self.slice(
-            f64::from(self.requests[request as usize].prompt) * f64::from(layers) * self.model.kv_width,
-        );
+        let size = self.cache(f64::from(self.requests[request as usize].prompt) * f64::from(layers));
         Some(Task::Send {
             to: self.instances.cache_receiver(rank, request)?,
             size,
@@ -145,21 +154,22 @@ impl Passes {
     }
 
     fn work(&self, work: Work, rank: u32, number: u32, batch: &mut Batch) -> Option<Task> {
-        let (model, grid) = (&self.model, &self.instances.grid);
+        let (model, shard, grid) = (&self.model, &self.shard, &self.instances.grid);
         let place = grid.place(Expert, rank) as usize;
         let own = batch.tokens[place] as f64;
         let (collective, kind, way) = match work {
             Work::Attention | Work::Sum if own == 0.0 => return None,
             Work::Attention => {
-                let read = model.attention_weights + batch.context as f64 * model.kv_width;
-                return Some(self.compute(model.attention(own, batch.pairs as f64), read));
+                let products = [2.0 * own * shard.attention_weights, shard.attention_weights];
+                let cache = batch.context as f64 * shard.kv_width;
+                return Some(self.compute(products, [shard.attending(batch.pairs as f64), cache]));
             }
             Work::FeedForward => {
                 let ranks = f64::from(grid.degree(Expert));
                 let served = batch.tokens.iter().sum::<u64>() as f64 * self.loads[place] / ranks;
-                let experts = (served * model.experts_per_token).ceil().min(f64::from(model.experts) / ranks);
-                let read = own.min(1.0) * model.dense_weights + experts * model.expert_weights;
-                return Some(self.compute(model.feed_forward(own, served), read));
+                let experts = (served * model.experts_per_token).ceil().min(shard.experts);
+                let read = own.min(1.0) * shard.dense_weights + experts * shard.expert_weights;
+                return Some(self.compute([shard.feed_forward(own, served), read], [0.0; 2]));
             }
             Work::Sum => {
                 let like = self.sums[batch.tokens[place].ilog2() as usize];
@@ -187,11 +197,13 @@ impl Passes {
         Task::Collective { collective, group, place, first_tag }
     }
 
-    /// A tensor group does so many operations, or reads so many elements, whichever takes longer. Time always passes, so
-    /// that no event has more than one pass.
-    fn compute(&self, operations: f64, elements: f64) -> Task {
-        let time = (operations * self.operation_time).max(elements * self.element_time);
-        let time = time / f64::from(self.instances.grid.degree(Tensor));
+    /// A rank does its operations, or reads its elements, whichever takes longer. Each is given for the products with their
+    /// weights, and for attention with its cache. Time always passes, so that no event has more than one pass.
+    fn compute(&self, [products, weights]: [f64; 2], [attention, cache]: [f64; 2]) -> Task {
+        let Transformer { precision, element, input_element, .. } = self.model;
+        let read = weights * input_element.0 as f64 + cache * element.0 as f64;
+        let time =
+            ((products / precision.speed_up() + attention) * self.operation_time).max(read * self.byte_time);
         Task::Compute(Time(time.round() as u64).max(Time(1)))
     }
 }
@@ -247,7 +259,9 @@ impl Program for Passes {
         let [owner, server] = way.owner_and_server(planned.places);
         let routed =
             tokens[owner] as f64 * self.model.experts_per_token * self.loads[server] / tokens.len() as f64;
-        self.slice(routed * self.model.hidden)
+        let element =
+            if matches!(way, Way::ToExperts) { self.model.input_element } else { self.model.element };
+        bytes(routed * self.model.hidden / f64::from(self.instances.grid.degree(Tensor)), element)
     }
 
     /// It is that of a cache, if those move.
@@ -256,6 +270,18 @@ impl Program for Passes {
         let rank =
             instances.seat(request, Role::Prefill).leader + random.below(instances.grid.ranks.into()) as u32;
         (instances.decodes > 0).then(|| Some((rank, instances.cache_receiver(rank, request)?)))?
+    }
+
+    fn has_gpus(&self) -> bool {
+        true
+    }
+
+    fn describe(&self) -> Vec<String> {
+        vec![self.memory.to_string()]
+    }
+
+    fn warnings(&self) -> Vec<Warning> {
+        self.warnings.clone()
     }
 
     fn footprint(&self) -> Bytes {

@@ -67,6 +67,13 @@ pub struct Request {
     pub output: u32,
 }
 
+impl Request {
+    /// The tokens that its cache has in the end, at an instance that `decodes` or at one that does not.
+    pub fn cached(self, decodes: bool) -> u64 {
+        u64::from(self.prompt) + if decodes { self.output.into() } else { 0 }
+    }
+}
+
 impl RequestKeys {
     /// The first comes at the entry's start. Another `rate` only scales the gaps, and more `requests` only add to the end.
     pub fn draw(&self, entry: &mut Blueprint) -> Result<Vec<Request>, Invalid> {

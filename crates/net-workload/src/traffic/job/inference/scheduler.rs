@@ -54,6 +54,8 @@ pub struct Limits {
     pub requests: u64,
     /// Of prompts, in one pass. One longer prompt goes by itself.
     pub tokens: u64,
+    /// Of the caches of one owner's requests, once those are whole. One that is larger goes by itself too.
+    pub cached: u64,
 }
 
 /// The requests that a rank knows of, outside its batches.
@@ -187,9 +189,23 @@ impl Scheduler<'_> {
     fn decide(&mut self, number: usize, batch: &Batch) -> Option<u32> {
         let (mut notices, mut tokens) = (Vec::new(), 0);
         let room = self.limits.requests as usize - batch.members.len();
-        for &Member { request, made, .. } in self.queues.by_batch[number].waiting.iter().take(room) {
+        let waiting = &self.queues.by_batch[number].waiting;
+        let (instances, role) = (&self.passes.instances, self.role());
+        let mut caches = vec![0; instances.grid.degree(Expert) as usize];
+        let mut has_room_for = |request: u32| {
+            let own = &mut caches[instances.seat(request, role).owner as usize];
+            let before = *own;
+            *own += self.passes.requests[request as usize].cached(role != Role::Prefill);
+            before == 0 || *own <= self.limits.cached
+        };
+        batch
+            .members
+            .iter()
+            .filter(|_| !waiting.is_empty())
+            .for_each(|member| _ = has_room_for(member.request));
+        for &Member { request, made, .. } in waiting.iter().take(room) {
             tokens += if made == 0 { self.passes.requests[request as usize].prompt.into() } else { 0 };
-            if tokens > self.limits.tokens && !notices.is_empty() {
+            if tokens > self.limits.tokens && !notices.is_empty() || !has_room_for(request) {
                 break;
             }
             notices.push(Notice::Joins(request));

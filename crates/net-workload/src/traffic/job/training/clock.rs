@@ -17,6 +17,9 @@ pub struct Clock {
     pub lost: [Time; 5],
     /// The part of that which weights and gradients have cost it while it computed.
     pub slowed_by_data: Time,
+    /// The times at which messages from other stages have come, less those at which its own have left. It wraps round, but the
+    /// sum over all ranks is the time that they took.
+    pub in_transit: u64,
     /// What it has lost while it computed, and has yet to make up for.
     debt: Time,
     tolerance: Time,
@@ -25,6 +28,14 @@ pub struct Clock {
 impl Clock {
     pub fn start(&mut self) {
         self.since = self.now;
+    }
+
+    pub fn send(&mut self) {
+        self.in_transit = self.in_transit.wrapping_sub(self.now.0);
+    }
+
+    pub fn receive(&mut self) {
+        self.in_transit = self.in_transit.wrapping_add(self.now.0);
     }
 
     pub fn begin_computing(&mut self, time: Time) {

@@ -2,9 +2,13 @@
 //!
 //! A token crosses the fabric once for each other server that has any of its experts, on its own rail, and spreads inside
 //! that server. So an expert group does two all-to-alls at once: along each rail, and within each server.
+//! Where groups lie in servers in unequal parts, those are cut into equal *runs*, which share what crosses to their server.
 
+use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::layout::Layout;
 use crate::traffic::job::transformer::Transformer;
+use crate::traffic::job::transformer::grid::Grid;
+use crate::traffic::job::transformer::grid::Kind::Expert;
 
 pub struct Dispatch {
     /// Each run of so many of an expert group's ranks is in one server.
@@ -12,6 +16,8 @@ pub struct Dispatch {
     /// Along a rail by server, and within servers by rank: what a message to there has of its sender's tokens.
     shares: [Vec<f64>; 2],
     pub mean_shares: [f64; 2],
+    /// By rank, if any server has several runs of a group: its server, and what a message from another has for its run.
+    crossings: Vec<(u32, f64)>,
 }
 
 impl Dispatch {
@@ -19,10 +25,12 @@ impl Dispatch {
     pub fn by_servers(
         model: &Transformer,
         loads: &[f64],
-        layout: &Layout,
-        has_scale_up: bool,
+        grid: &Grid,
         servers_per_token: Option<u32>,
+        entry: &Blueprint,
     ) -> Self {
+        let groups = || grid.groups(grid.axis(&[Expert]), grid.ranks);
+        let (layout, has_scale_up) = (Layout::new(groups(), entry), entry.servers().scale_up.is_some());
         let per_server = if has_scale_up { layout.spread.per_server } else { 1 };
         let (experts, runs) = (f64::from(model.experts), f64::from(layout.ranks / per_server));
         // The share of all experts among which a token chooses.
@@ -43,7 +51,23 @@ impl Dispatch {
             let of_rank = |&load| runs * chance(load, experts / f64::from(layout.ranks));
             shares[1].extend(server.iter().map(of_rank));
         }
-        Self::new(per_server, shares)
+        let server_of = |rank: u32| entry.servers().server_of(entry.members.at(rank));
+        let (mut crossings, mut has_several) = (vec![(0, 0.0); grid.ranks as usize], false);
+        let load_of =
+            |ranks: &[u32]| ranks.iter().map(|&it| loads[grid.place(Expert, it) as usize]).sum::<f64>();
+        for mut group in groups().map(Vec::from_iter).filter(|_| has_scale_up) {
+            group.sort_by_key(|&rank| server_of(rank));
+            for part in group.chunk_by(|&one, &other| server_of(one) == server_of(other)) {
+                let (load, size) = (load_of(part), part.len() as f64);
+                let crossing = chance(load / size, experts * size / f64::from(layout.ranks));
+                has_several |= part.len() > per_server as usize;
+                for run in part.chunks(per_server as usize) {
+                    let share = crossing * load_of(run) / load;
+                    run.iter().for_each(|&rank| crossings[rank as usize] = (server_of(rank), share));
+                }
+            }
+        }
+        Self { crossings: if has_several { crossings } else { Vec::new() }, ..Self::new(per_server, shares) }
     }
 
     /// One all-to-all of the whole group, which has a copy of a token for each of its experts.
@@ -54,12 +78,23 @@ impl Dispatch {
 
     fn new(per_server: u32, shares: [Vec<f64>; 2]) -> Self {
         let mean_shares = shares.each_ref().map(|shares| shares.iter().sum::<f64>() / shares.len() as f64);
-        Self { per_server, shares, mean_shares }
+        Self { per_server, shares, mean_shares, crossings: Vec::new() }
     }
 
-    /// A message's size over the mean, if the experts that it is for are at a `place` in its all-to-all. `own` is the place
-    /// in the whole expert group of either end.
-    pub fn weight(&self, level: usize, own: u32, place: usize) -> f64 {
+    pub fn has_unequal_parts(&self) -> bool {
+        !self.crossings.is_empty()
+    }
+
+    /// The size of a rank's message over the mean, given the places in its all-to-all of the tokens' owner and of their experts.
+    pub fn weight(&self, level: usize, grid: &Grid, rank: u32, [owner, place]: [usize; 2]) -> f64 {
+        if level == 0 && self.has_unequal_parts() {
+            let run =
+                |nth: usize| self.crossings[grid.moved(Expert, rank, nth as u32 * self.per_server) as usize];
+            if run(owner).0 != run(place).0 {
+                return run(place).1 / self.mean_shares[0];
+            }
+        }
+        let own = grid.place(Expert, rank);
         let first = if level == 0 { 0 } else { (own - own % self.per_server) as usize };
         self.shares[level][first + place] / self.mean_shares[level]
     }

@@ -1,7 +1,7 @@
 //! Takes a rank through its stage's list of [turns](Turn).
 //!
 //! A turn's two passes each have a *lane*, and the lanes share the processor. Beside them, one stream gathers sharded weights
-//! and another reduces each layer's gradients once they are whole. An iteration ends with the optimiser, when all have.
+//! and another reduces gradients once they are whole. An iteration ends with the optimiser, when all have.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
@@ -13,6 +13,7 @@ use super::plan::Training;
 use super::recipe::Sharding;
 use super::schedule::{Order, Pass, Phase, Turn};
 use super::stage::Stage;
+use super::streams::{self, Sequence, Stream, Unit};
 use crate::traffic::host::Activity;
 use crate::traffic::job::program::{Task, take_tags};
 use crate::traffic::job::transformer::experts::Way;
@@ -26,7 +27,7 @@ const OPTIMISER: u32 = GRADIENTS + 1;
 
 /// Each lane's and stream's collectives have so many tags, and so has each direction of the pipeline.
 const TAGS: u32 = 1 << 29;
-const FORWARD_TAGS: u32 = 4 * TAGS;
+pub const FORWARD_TAGS: u32 = 4 * TAGS;
 const BACKWARD_TAGS: u32 = 6 * TAGS;
 
 /// How long a rank takes to compute.
@@ -71,13 +72,10 @@ struct Iteration {
     open: u16,
     /// The task that has the processor. It keeps it until it has made up for what communication has cost it.
     computing: Option<u32>,
-    /// How often a lane has asked for a layer's gathered weights, has finished with them, and has finished its gradients.
-    claimed: u64,
+    /// Those of weights and of gradients.
+    streams: [Stream; 2],
+    /// How often a lane has finished with a unit's gathered weights.
     used: u64,
-    derived: u64,
-    /// How many collectives the two streams have finished.
-    gathered: u64,
-    reduced: u64,
     has_updated: bool,
 }
 
@@ -87,7 +85,7 @@ struct Lane {
     position: u64,
     /// How many parts of that step it has started.
     started: u32,
-    /// Which of the gathered layers it needs for it, from 1.
+    /// Which of the gathered units of its kind it needs for it, from 1.
     claim: Option<u64>,
     /// Those of its latest collective.
     kind: Option<Kind>,
@@ -96,9 +94,28 @@ struct Lane {
 
 enum Place<'a> {
     Receive,
-    Output(&'a Step),
-    Layer { step: &'a Step, is_last: bool },
+    /// Before the layers or after them, where the embeddings or the output layer may be. Only the latter has a step.
+    End {
+        is_first: bool,
+        has_table: bool,
+        step: Option<&'a Step>,
+    },
+    Layer {
+        step: &'a Step,
+        is_last: bool,
+    },
     Send,
+}
+
+impl Place<'_> {
+    /// The weights that it uses, and whether it is the last to.
+    fn unit(&self) -> Option<(Unit, bool)> {
+        match *self {
+            Self::Layer { is_last, .. } => Some((Unit::Layer, is_last)),
+            Self::End { has_table, .. } => has_table.then_some((Unit::Table, true)),
+            Self::Receive | Self::Send => None,
+        }
+    }
 }
 
 impl Progress {
@@ -144,6 +161,12 @@ impl Training {
     }
 
     pub(super) fn finish_task(&self, progress: &mut Progress, task: u32) {
+        if let WEIGHTS | GRADIENTS = task {
+            let (sequence, collectives) = self.stream(task, progress);
+            let stream = &mut progress.current.streams[(task - WEIGHTS) as usize];
+            let unit = sequence.next(stream.moved).expect("it has been moving one");
+            stream.finish(unit, collectives[unit as usize].len());
+        }
         let Progress { clock, current, .. } = progress;
         match (current.computing, current.in_lanes()) {
             (Some(_), kind) => clock.compute(kind.or(current.in_streams()), self.overlap_cost),
@@ -152,8 +175,15 @@ impl Training {
             (None, kind) => clock.wait(kind.unwrap_or(Data)),
         }
         current.open &= !(1 << task);
-        current.gathered += u64::from(task == WEIGHTS);
-        current.reduced += u64::from(task == GRADIENTS);
+    }
+
+    /// Whether a computation is a layer's, in a phase that can have collectives.
+    pub(super) fn is_in_layer(&self, progress: &Progress, id: u32) -> bool {
+        let (lane, current) = ((id / PARTS) as usize, &progress.current);
+        let pass = self.stage(progress).turns.get(current.turn as usize).and_then(|turn| *turn.get(lane)?);
+        pass.filter(|pass| pass.phase != Phase::WeightGradient).is_some_and(|pass| {
+            matches!(self.place(pass, current.lanes[lane].position), Some(Place::Layer { .. }))
+        })
     }
 
     /// What the timeline calls a computation or a collective.
@@ -208,26 +238,38 @@ impl Training {
             if task.is_some() || progress.current.open != 0 {
                 return task;
             }
-            if !std::mem::replace(&mut progress.current.has_updated, true) && stage.update > 0.0 {
-                return Some(compute(OPTIMISER, Work { own: stage.update, routed: 0.0 }, pace, progress));
+            let update = self.update_of(stage);
+            if !std::mem::replace(&mut progress.current.has_updated, true) && update.own > 0.0 {
+                return Some(compute(OPTIMISER, update, pace, progress));
             }
             (progress.iteration, progress.current) = (progress.iteration + 1, Iteration::default());
         }
         None
     }
 
-    /// A pass has a receive, the output layer, each of its layers' steps and a send. Most lack some of those.
+    pub(super) fn update_of(&self, stage: &Stage) -> Work {
+        Work { own: stage.updated * self.update, routed: 0.0 }
+    }
+
+    /// A pass has a receive, a table, each of its layers' steps, a table and a send. Most lack some of those.
     fn place(&self, pass: Pass, position: u64) -> Option<Place<'_>> {
         let steps = self.layer.steps(pass.phase);
         let (each, layers) = (steps.len() as u64, u64::from(self.pipeline.layers_of(pass.virtual_stage)));
+        let end = |is_first: bool| {
+            let output = self.layer.output(pass.phase);
+            let has_table = output.work.is_some() && self.pipeline.tables_on(pass)[usize::from(!is_first)];
+            let is_output = has_table && is_first != (pass.phase == Phase::Forward);
+            Some(Place::End { is_first, has_table, step: is_output.then_some(output) })
+        };
         match position {
             0 => Some(Place::Receive),
-            1 => Some(Place::Output(self.layer.output(pass.phase))),
+            1 => end(true),
             _ if position - 2 < layers * each => {
                 let nth = (position - 2) % each;
                 Some(Place::Layer { step: &steps[nth as usize], is_last: nth + 1 == each })
             }
-            _ => (position - 2 == layers * each).then_some(Place::Send),
+            _ if position - 2 == layers * each => end(false),
+            _ => (position - 3 == layers * each).then_some(Place::Send),
         }
     }
 
@@ -262,14 +304,18 @@ impl Training {
                 continue;
             }
             let step = match place {
-                Place::Layer { .. } if started == 0 && !self.may_begin(lane, pass, progress) => return None,
-                Place::Output(_) if self.is_held_back(lane, turn, &progress.current) => return None,
-                Place::Layer { step, .. } => Some(step),
-                Place::Output(step) => {
-                    Some(step).filter(|_| pass.virtual_stage + 1 == self.pipeline.virtual_stages())
+                Place::End { is_first: true, .. } if self.is_held_back(lane, turn, &progress.current) => {
+                    return None;
                 }
+                Place::End { step, .. } => step,
+                Place::Layer { step, .. } => Some(step),
                 Place::Receive | Place::Send => None,
             };
+            if started == 0
+                && place.unit().is_some_and(|(unit, _)| !self.may_begin(lane, pass, unit, progress))
+            {
+                return None;
+            }
             let id = lane * PARTS + started;
             let task = match (step, started) {
                 (Some(Step { work: Some(_), .. }), 0) if progress.current.computing.is_some() => return None,
@@ -291,60 +337,59 @@ impl Training {
 
     fn advance(&self, lane: u32, pass: Pass, place: &Place, current: &mut Iteration) {
         let Lane { position, mut claim, .. } = current.lanes[lane as usize];
-        if let Place::Layer { is_last: true, .. } = place {
+        if let Some((unit, true)) = place.unit() {
             current.used += u64::from(claim.take().is_some());
-            let is_last_batch = (pass.micro_batch + 1).is_multiple_of(self.pipeline.per_direction());
-            let has_gradients = matches!(pass.phase, Phase::Backward | Phase::WeightGradient);
-            current.derived += u64::from(has_gradients && (is_last_batch || self.sharding == Sharding::Full));
+            current.streams[1].due[unit as usize] +=
+                u64::from(streams::ends_gradients(pass, &self.pipeline, self.sharding));
         }
         current.lanes[lane as usize] = Lane { position: position + 1, claim, ..Lane::default() };
     }
 
-    /// Whether a lane has the weights for a step of a layer. Without overlap, it also waits for the streams to fall silent.
-    fn may_begin(&self, lane: u32, pass: Pass, progress: &mut Progress) -> bool {
-        let current = &mut progress.current;
-        let needs_weights = match self.sharding {
-            Sharding::Full => pass.phase != Phase::WeightGradient,
-            _ => {
-                pass.phase == Phase::Forward && pass.micro_batch.is_multiple_of(self.pipeline.per_direction())
-            }
-        };
-        let claim = &mut current.lanes[lane as usize].claim;
-        if needs_weights && claim.is_none() {
-            current.claimed += 1;
-            *claim = Some(current.claimed);
+    /// Whether a lane has the weights for a step. Without overlap, it also waits for the streams to fall silent.
+    fn may_begin(&self, lane: u32, pass: Pass, unit: Unit, progress: &mut Progress) -> bool {
+        let Iteration { lanes, streams: [weights, _], .. } = &mut progress.current;
+        let claim = &mut lanes[lane as usize].claim;
+        let is_gathered = !self.layer.gathers[unit as usize].is_empty();
+        if claim.is_none() && is_gathered && streams::needs_weights(pass, &self.pipeline, self.sharding) {
+            weights.due[unit as usize] += 1;
+            *claim = Some(weights.due[unit as usize]);
         }
-        let has_weights = current.gathered >= claim.unwrap_or(0) * self.layer.gathers.len() as u64;
-        has_weights && (self.overlaps_data || self.owed(progress, false) == [false; 2])
+        weights.moved[unit as usize] >= claim.unwrap_or(0)
+            && (self.overlaps_data
+                || [WEIGHTS, GRADIENTS].iter().all(|&id| self.owed(id, progress, false).is_none()))
     }
 
-    /// Whether the stream of weights, and that of gradients, has a collective to start or to finish.
-    fn owed(&self, progress: &Progress, has_had_all_turns: bool) -> [bool; 2] {
-        let (current, stage) = (&progress.current, self.stage(progress));
-        let (wanted, whole) = match (self.sharding, self.overlaps_data) {
-            // There is room for only one layer more than those in use.
-            (Sharding::Full, true) => {
-                (stage.layer_passes.min(current.claimed.max(current.used + 1) + 1), current.derived)
+    /// What a stream moves, and the collectives of each unit.
+    fn stream(&self, id: u32, progress: &Progress) -> (&Sequence, &[Vec<Communication>; 2]) {
+        let stage = self.stage(progress);
+        if id == WEIGHTS {
+            (&stage.weights, &self.layer.gathers)
+        } else {
+            (&stage.gradients, &self.layer.reductions)
+        }
+    }
+
+    /// The collective that a stream has to start or to finish.
+    fn owed(&self, id: u32, progress: &Progress, has_had_all_turns: bool) -> Option<&Communication> {
+        let (sequence, collectives) = self.stream(id, progress);
+        let (stream, used) = (&progress.current.streams[(id - WEIGHTS) as usize], progress.current.used);
+        let (unit, is_full) = (sequence.next(stream.moved)?, self.sharding == Sharding::Full);
+        let is_due = match id {
+            GRADIENTS => stream.owes(unit) && (is_full || self.overlaps_data || has_had_all_turns),
+            _ if !is_full || stream.owes(Unit::Layer) || stream.owes(Unit::Table) => true,
+            // There is room for only one unit more than those in use.
+            _ => {
+                self.overlaps_data
+                    && stream.moved.iter().sum::<u64>() <= (used + 1).max(stream.due.iter().sum())
             }
-            (Sharding::Full, false) => (current.claimed, current.derived),
-            (_, overlaps) => (stage.layers, if overlaps || has_had_all_turns { current.derived } else { 0 }),
         };
-        [
-            current.gathered < wanted * self.layer.gathers.len() as u64,
-            current.reduced < whole * self.layer.reductions.len() as u64,
-        ]
+        collectives[unit as usize].get(usize::from(stream.part)).filter(|_| is_due)
     }
 
     fn stream_task(&self, progress: &mut Progress, has_had_all_turns: bool) -> Option<(u32, Task)> {
-        let ([weights, gradients], current) = (self.owed(progress, has_had_all_turns), &progress.current);
-        let (id, all, done) = if weights && !current.is_open(WEIGHTS) {
-            (WEIGHTS, &self.layer.gathers, current.gathered)
-        } else if gradients && !current.is_open(GRADIENTS) {
-            (GRADIENTS, &self.layer.reductions, current.reduced)
-        } else {
-            return None;
-        };
-        Some((id, self.collective(&all[(done % all.len() as u64) as usize], 2 + id - WEIGHTS, progress)))
+        let mut idle = [WEIGHTS, GRADIENTS].into_iter().filter(|&id| !progress.current.is_open(id));
+        let (id, owed) = idle.find_map(|id| Some((id, self.owed(id, progress, has_had_all_turns)?)))?;
+        Some((id, self.collective(owed, 2 + id - WEIGHTS, progress)))
     }
 
     fn collective(&self, communication: &Communication, tags: u32, progress: &mut Progress) -> Task {
@@ -355,7 +400,7 @@ impl Training {
     }
 
     /// The receive that begins a pass or the send that ends it, unless the pipeline ends there.
-    fn transfer(&self, pass: Pass, place: &Place, progress: &Progress) -> Option<Task> {
+    fn transfer(&self, pass: Pass, place: &Place, progress: &mut Progress) -> Option<Task> {
         let pipeline = &self.pipeline;
         let earlier = pass.virtual_stage.checked_sub(1);
         let later = Some(pass.virtual_stage + 1).filter(|&stage| stage < pipeline.virtual_stages());
@@ -371,9 +416,11 @@ impl Training {
         match place {
             Place::Receive => from.map(|_| Task::Receive { tag: tag(pass.virtual_stage) }),
             Place::Send => {
-                to.map(|to| self.send(progress.rank, pipeline.stage_of(pass.micro_batch, to), tag(to)))
+                let to = to?;
+                progress.clock.send();
+                Some(self.send(progress.rank, pipeline.stage_of(pass.micro_batch, to), tag(to)))
             }
-            Place::Output(_) | Place::Layer { .. } => None,
+            Place::End { .. } | Place::Layer { .. } => None,
         }
     }
 

@@ -16,10 +16,19 @@ use crate::traffic::job::transformer::grid::Kind::Pipeline;
 #[derive(Clone, Copy, Default)]
 pub struct Ideal {
     pub time: f64,
-    /// How long the first replica's average stage computes.
-    pub busy: f64,
+    /// How often the first replica's average stage computes in a layer.
+    pub steps: f64,
     /// What its stages' [pacers](super::pacers) together [lose](Training::lost) to each kind.
     pub lost: [f64; 5],
+}
+
+/// What is added to that network, to see what it does to an iteration.
+#[derive(Clone, Copy, Default)]
+pub struct Delays {
+    /// To each of those [steps](Ideal::steps).
+    pub step: Time,
+    /// To each message between stages.
+    pub send: Time,
 }
 
 /// One rank for each stage of a replica.
@@ -48,17 +57,21 @@ impl Training {
         chains
     }
 
-    pub(super) fn run_ideally<'a>(&self, replicas: impl IntoIterator<Item = &'a SlowStages>) -> Ideal {
+    pub(super) fn run_ideally<'a>(
+        &self,
+        replicas: impl IntoIterator<Item = &'a SlowStages>,
+        delays: Delays,
+    ) -> Ideal {
         let (chains, stages) = (self.chains(replicas), self.pipeline.stages as usize);
         let begin = |nth: usize| Progress::of(self.grid.moved(Pipeline, 0, (nth % stages) as u32));
         let mut ranks = Vec::from_iter((0..chains.len() * stages).map(begin));
         let mut events =
             BinaryHeap::from_iter((0..ranks.len()).map(|rank| Reverse((Time::ZERO, rank, None))));
-        // By rank and tag: a message that has come, or the task that waits for it.
-        let mut mailboxes = HashMap::<(usize, u32), Option<u32>>::default();
+        // By rank and tag: when a message that has been sent comes, and the task that waits for one that has not.
+        let (mut sent, mut awaited) = (HashMap::<(usize, u32), Time>::default(), HashMap::default());
         // By replica unless it spans them, stage and tag: the tasks that wait in a collective.
         let mut meetings = HashMap::<(Option<usize>, usize, u32), Vec<(usize, u32)>>::default();
-        let (mut end, mut busy) = (Time::ZERO, 0.0);
+        let (mut end, mut steps) = (Time::ZERO, 0.0);
         while let Some(Reverse((now, rank, finished))) = events.pop() {
             let (chain, stage, progress) = (&chains[rank / stages], rank % stages, &mut ranks[rank]);
             (end, progress.clock.now) = (now, now);
@@ -67,19 +80,27 @@ impl Training {
                 let mut finish = |rank, id, time| events.push(Reverse((now + time, rank, Some(id))));
                 match task {
                     Task::Compute(time) | Task::ComputeAtOnce(time) => {
-                        busy += if rank < stages { time.0 as f64 } else { 0.0 };
-                        finish(rank, id, time);
+                        let is_step = matches!(task, Task::Compute(_)) && self.is_in_layer(progress, id);
+                        steps += f64::from(is_step && rank < stages);
+                        finish(rank, id, if is_step { time + delays.step } else { time });
                         continue;
                     }
-                    Task::Receive { tag } if mailboxes.remove(&(rank, tag)).is_none() => {
-                        mailboxes.insert((rank, tag), Some(id));
-                        continue;
-                    }
+                    Task::Receive { tag } => match sent.remove(&(rank, tag)) {
+                        Some(arrival) if arrival <= now => {}
+                        Some(arrival) => {
+                            finish(rank, id, arrival - now);
+                            continue;
+                        }
+                        None => {
+                            awaited.insert((rank, tag), id);
+                            continue;
+                        }
+                    },
                     Task::Send { to, tag, .. } => {
                         let to = rank - stage + self.grid.place(Pipeline, to) as usize;
-                        match mailboxes.remove(&(to, tag)).flatten() {
-                            Some(receive) => finish(to, receive, Time::ZERO),
-                            None => _ = mailboxes.insert((to, tag), None),
+                        match awaited.remove(&(to, tag)) {
+                            Some(receive) => finish(to, receive, delays.send),
+                            None => _ = sent.insert((to, tag), now + delays.send),
                         }
                     }
                     Task::Collective { first_tag, .. } if chains.len() > 1 => {
@@ -106,7 +127,7 @@ impl Training {
         let lost = |kind: usize| ranks[..stages].iter().map(|it| self.lost(it)[kind].0 as f64).sum::<f64>();
         Ideal {
             time: end.0 as f64 / iterations,
-            busy: busy / stages as f64 / iterations,
+            steps: steps / stages as f64 / iterations,
             lost: std::array::from_fn(|kind| lost(kind) / iterations),
         }
     }

@@ -2,28 +2,27 @@
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Bytes, Invalid, Warning};
+use warpsim_model::{Bytes, Invalid};
 
-use super::computing::{Computing, Work};
+use super::computing::Computing;
 use super::dispatch::Dispatch;
 use super::executor::Pace;
 use super::layer::{Communication, Layer, Parts};
-use super::placement;
 use super::plan::{Stragglers, Training};
-use super::recipe::{Attention, Overlap, Precision, Recipe, Recompute, Sharding};
+use super::recipe::{Attention, Overlap, Recipe, Recompute, Sharding};
 use super::schedule::{self, Order, Phase};
-use super::stage::Stage;
+use super::stage::{self, Holdings, Stage};
 use crate::scenario::key_set::Both;
 use crate::scenario::keys::{Keys, LONGEST_DELAY};
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::collectives::collective::{Algorithm, Operation};
 use crate::traffic::job::estimate::Estimate;
 use crate::traffic::job::layout::Layout;
-use crate::traffic::job::transformer::experts;
 use crate::traffic::job::transformer::grid::Kind::{Context, Data, Expert, Pipeline, Tensor};
 use crate::traffic::job::transformer::grid::{Grid, Parallel, share};
 use crate::traffic::job::transformer::presets::Preset;
-use crate::traffic::job::transformer::{self, ModelKeys, Transformer};
+use crate::traffic::job::transformer::shard::Shard;
+use crate::traffic::job::transformer::{self, ModelKeys, Transformer, placement};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::shuffle::Shuffle;
 
@@ -34,7 +33,7 @@ const MOST_PASSES: u64 = 1 << 22;
 pub struct TrainingKeys {
     /// The tokens in a sequence. Default: the `preset`'s.
     sequence: Option<u64>,
-    /// The sequences in an iteration, over all replicas. Default: the `preset`'s, rounded up so that they share it equally.
+    /// The sequences in an iteration, over all replicas. Default: the `preset`'s, rounded up to suit them and the schedule.
     batch: Option<u64>,
     /// The sequences that go through the pipeline together. Default: `1`.
     micro_batch: Option<u64>,
@@ -46,8 +45,6 @@ pub struct TrainingKeys {
     interleave: Option<u64>,
     /// What the replicas hold only a share of. Default: `"none"`.
     sharding: Option<Sharding>,
-    /// That of the layers' matrix products. `element` overrides the sizes that follow from it. Default: `"bf16"`.
-    precision: Option<Precision>,
     /// What a backward pass computes again. Default: `"none"`.
     recompute: Option<Recompute>,
     /// The kernel that computes it. Default: `"fused"`.
@@ -68,7 +65,7 @@ pub fn job(
     Both(shape, given): Both<ModelKeys, TrainingKeys>,
     entry: &mut Blueprint,
 ) -> Result<Job<Training>, Invalid> {
-    let (keys, model) = (entry.keys, Transformer::new(&shape, entry.keys)?);
+    let (keys, model) = (entry.keys, Transformer::new(&shape, entry)?);
     let preset: TrainingKeys = shape.preset.map(Preset::training).unwrap_or_default();
     let parallel =
         shape.parallel.or(shape.preset.map(Preset::training::<ModelKeys>).unwrap_or_default().parallel);
@@ -76,9 +73,9 @@ pub fn job(
     let micro_batch = keys.count("micro_batch", given.micro_batch.unwrap_or(1))?;
     let sequence = f64::from(keys.count("sequence", given.sequence.or(preset.sequence))?);
     let tokens = f64::from(micro_batch) * sequence / f64::from(grid.degree(Context));
-    let recipe = given.recipe(&preset, &shape, &model, &parallel, [sequence, tokens], keys)?;
+    let recipe = given.recipe(&preset, &model, &grid, &parallel, [sequence, tokens], keys)?;
     let is_paired = recipe.overlaps(Overlap::Expert) && grid.degree(Expert) > 1;
-    let pipeline = given.pipeline(&preset, micro_batch, is_paired, &model, &grid, keys)?;
+    let mut pipeline = given.pipeline(&preset, micro_batch, is_paired, &model, &grid, keys)?;
     let iterations = keys.repeats("iterations", given.iterations.unwrap_or(1))?;
     let stragglers = given.stragglers.unwrap_or(Stragglers { count: 0, slowdown: 1.0 });
     keys.within("stragglers.count", stragglers.count, 0..=grid.ranks.into())?;
@@ -86,7 +83,12 @@ pub fn job(
     shape.algorithm.check(entry)?;
     entry.require_flops()?;
     let order = Shuffle::new(grid.ranks, &mut entry.random);
-    let loads = experts::loads(&model, grid.degree(Expert), &mut entry.random);
+    let (loads, shard) = (model.loads(&grid, entry), Shard::new(&model, &grid));
+    let load = loads.iter().copied().fold(1.0, f64::max);
+    let holdings = Holdings { model: &model, shard: &shard, recipe: &recipe, grid: &grid, load };
+    let stages = stages(&holdings, &mut pipeline, given.batch.is_none(), entry);
+    entry.gpu_keys.extend(["memory_bandwidth", "library.overlap_cost"]);
+    entry.gpu_keys.extend((recipe.attention == Attention::Fused).then_some("attention_flops"));
 
     // The library's own all-to-alls know nothing of tokens, so they carry a copy for each expert.
     let plain = shape
@@ -96,10 +98,7 @@ pub fn job(
     let has_scale_up = entry.servers().scale_up.is_some();
     let dispatch = match plain {
         Some(_) => Dispatch::by_experts(&model, &loads),
-        None => {
-            let layout = Layout::new(grid.groups(grid.axis(&[Expert]), grid.ranks), entry);
-            Dispatch::by_servers(&model, &loads, &layout, has_scale_up, recipe.servers_per_token)
-        }
+        None => Dispatch::by_servers(&model, &loads, &grid, recipe.servers_per_token, entry),
     };
     if given.servers_per_token.is_some() && (plain.is_some() || !has_scale_up || grid.degree(Expert) == 1) {
         entry.ignore("servers_per_token", "no tokens go to experts by way of `servers.scale_up`");
@@ -107,9 +106,11 @@ pub fn job(
 
     let dispatch_axes = grid.split(Expert, dispatch.per_server);
     let replica_axes = [&[Context, Expert, Data][..], &[Context, Data]].map(|kinds| grid.axis(kinds));
-    let (host, computing) = (entry.host_costs(), Computing::new(&model, &recipe, &grid, entry.host_costs()));
+    let (host, computing) =
+        (entry.host_costs(), Computing::new(&model, &shard, &recipe, &grid, entry.host_costs()));
     let parts = Parts {
         model: &model,
+        shard: &shard,
         recipe: &recipe,
         grid: &grid,
         computing: &computing,
@@ -135,7 +136,9 @@ pub fn job(
     let all_tokens = f64::from(pipeline.micro_batches) * replicas * tokens;
     let mut training = Training {
         layer: Layer::new(&parts),
-        stages: (0..pipeline.stages).map(|stage| Stage::new(stage, &pipeline, &parts)).collect(),
+        stages,
+        update: computing.update,
+        batch: (all_tokens / sequence).round() as u64,
         sharding: recipe.sharding,
         overlaps_data: recipe.overlaps(Overlap::Data),
         overlap_cost: host.library().overlap_cost.unwrap_or(0.0),
@@ -143,7 +146,7 @@ pub fn job(
         tokens: all_tokens,
         operations: all_tokens * computing.useful_operations,
         has_memory_traffic: host.memory_bandwidth.is_some(),
-        warnings: placement::warnings(&grid, entry),
+        warnings: placement::warnings(&grid, grid.ranks, entry),
         grid,
         pipeline,
         dispatch,
@@ -154,12 +157,19 @@ pub fn job(
         pacers: Default::default(),
     };
     training.pacers = training.find_pacers();
-    training.warnings.extend(out_of_memory(&training, entry));
+    let schedule::Pipeline { stages, interleave, micro_batches, .. } = pipeline;
+    let advice = match interleave > 1 && micro_batches > stages && !micro_batches.is_multiple_of(stages) {
+        true => {
+            "Split it more, use more `sharding` or `recompute`, or give a `batch` whose micro-batches divide by the stages."
+        }
+        false => "Split it more, or use more `sharding` or `recompute`.",
+    };
+    training.warnings.extend(stage::memory(&training.stages).warning(advice, entry));
     let by_servers = (plain.is_none() && training.grid.degree(Expert) > 1)
         .then_some((Operation::Alltoall, Algorithm::Hierarchical));
     let taken = training
         .layer
-        .communications()
+        .communications(true)
         .map(|it| (it.collective.operation, it.collective.algorithm))
         .chain(by_servers);
     shape.algorithm.ignore_unless_taken(taken, entry);
@@ -176,7 +186,10 @@ fn grid(
     entry: &mut Blueprint,
 ) -> Result<Grid, Invalid> {
     let grid = model.split(parallel, entry.members.count, entry.keys)?;
-    placement::align(&grid, entry);
+    if !entry.is_counted {
+        let servers = entry.servers();
+        placement::align(&grid, &mut entry.members, servers);
+    }
     if !is_preset || parallel.data.is_some() {
         return Ok(grid);
     }
@@ -185,12 +198,33 @@ fn grid(
     model.split(&parallel, entry.members.count, entry.keys)
 }
 
+/// Interleaved stages hold the fewest activations if their number divides that of the micro-batches. A preset's batch grows
+/// to that, if the job then fits and otherwise does not.
+fn stages(
+    holdings: &Holdings,
+    pipeline: &mut schedule::Pipeline,
+    may_grow: bool,
+    entry: &mut Blueprint,
+) -> Vec<Stage> {
+    let (stages, micro_batches) = (holdings.stages(pipeline), pipeline.micro_batches);
+    let larger =
+        schedule::Pipeline { micro_batches: micro_batches.next_multiple_of(pipeline.stages), ..*pipeline };
+    if may_grow && pipeline.interleave > 1 && !stage::memory(&stages).fits(entry) {
+        let others = holdings.stages(&larger);
+        if stage::memory(&others).fits(entry) {
+            *pipeline = larger;
+            return others;
+        }
+    }
+    stages
+}
+
 impl TrainingKeys {
     fn recipe(
         &self,
         preset: &Self,
-        shape: &ModelKeys,
         model: &Transformer,
+        grid: &Grid,
         parallel: &Parallel,
         [sequence, tokens]: [f64; 2],
         keys: Keys,
@@ -200,26 +234,22 @@ impl TrainingKeys {
             // A few layers that stand for the model have their share of its output layer.
             None => preset.vocabulary.unwrap_or(0) as f64 * model.share_of_preset.min(1.0),
         };
-        let precision = self.precision.or(preset.precision).unwrap_or(Precision::Bf16);
+        let (t, splits_sequence) = (f64::from(grid.degree(Tensor)), parallel.sequence == Some(true));
         let gradient = self.gradient_element.or(preset.gradient_element).unwrap_or(model.element);
         let servers_per_token = self.servers_per_token.or(preset.servers_per_token);
         Ok(Recipe {
             sequence,
             tokens,
             vocabulary,
-            precision,
+            table: vocabulary * model.hidden / t,
             recompute: self.recompute.unwrap_or(Recompute::None),
             attention: self.attention.unwrap_or(Attention::Fused),
             sharding: self.sharding.or(preset.sharding).unwrap_or(Sharding::None),
             overlap: self.overlap.clone().or(preset.overlap.clone()).unwrap_or(vec![Overlap::Data]),
-            splits_sequence: parallel.sequence == Some(true),
+            splits_sequence,
+            own_hidden: model.hidden / if splits_sequence { t } else { 1.0 },
             servers_per_token: servers_per_token.map(|it| keys.count("servers_per_token", it)).transpose()?,
             gradient_element: transformer::element(keys, "gradient_element", gradient)?,
-            input_element: if precision == Precision::Fp8 && shape.element.is_none() {
-                Bytes(1)
-            } else {
-                model.element
-            },
         })
     }
 
@@ -239,7 +269,14 @@ impl TrainingKeys {
         let interleave = self.interleave.unwrap_or(usual.unwrap_or(1).min(most));
         let interleave = keys.within("interleave", interleave, 1..=most)? as u32;
         let together = u64::from(micro_batch) * u64::from(grid.degree(Data) * grid.degree(Expert));
-        let batch = self.batch.or(preset.batch.map(|batch| batch.next_multiple_of(together)));
+        let rounded = preset.batch.map(|batch| {
+            let (least, even) = (batch.div_ceil(together), batch.div_ceil(together).next_multiple_of(2));
+            let is_dual = self.schedule.or(preset.schedule) == Some(Order::Dualpipe)
+                && (interleave, stages % 2) == (1, 0)
+                && even >= 2 * u64::from(stages);
+            together * if is_dual { even } else { least }
+        });
+        let batch = self.batch.or(rounded);
         keys.within(
             "batch",
             batch,
@@ -274,18 +311,6 @@ impl TrainingKeys {
     }
 }
 
-fn out_of_memory(training: &Training, entry: &Blueprint) -> Option<Warning> {
-    let room = entry.host_costs().memory.filter(|&room| training.memory().total() > room)?;
-    let text = format!(
-        "The model of {} does not fit in a GPU's memory of {:.1} GB, so no real machine would train it in this time. It needs {}. \
-         Split it more, or use more `sharding` or `recompute`.",
-        entry.label(),
-        room.0 as f64 / 1e9,
-        training.memory()
-    );
-    Some(Warning { code: "out_of_memory", text })
-}
-
 fn estimate(training: &Training, entry: &Blueprint) -> Result<Estimate, Invalid> {
     let Training { grid, pipeline, layer, stragglers, .. } = training;
     let (mut estimate, m) = (Estimate::default(), f64::from(pipeline.micro_batches));
@@ -296,12 +321,14 @@ fn estimate(training: &Training, entry: &Blueprint) -> Result<Estimate, Invalid>
     let mut communicate = |times: f64, it: &Communication| {
         estimate.collective(times / f64::from(it.collective.ranks), &it.collective, entry)
     };
-    let copies = m / f64::from(pipeline.per_direction());
-    let (gathered, reduced) =
-        if training.sharding == Sharding::Full { (2.0 * m, m) } else { (copies, copies) };
-    layer.gathers.iter().for_each(|it| communicate(gathered * layers, it));
-    layer.reductions.iter().for_each(|it| communicate(reduced * layers, it));
-    let updates = training.stages.iter().map(|stage| (pipelines, Work { own: stage.update, routed: 0.0 }));
+    for stage in &training.stages {
+        for (sequence, units) in [(&stage.weights, &layer.gathers), (&stage.gradients, &layer.reductions)] {
+            for (count, unit) in sequence.counts().into_iter().zip(units) {
+                unit.iter().for_each(|it| communicate(count as f64 * pipelines, it));
+            }
+        }
+    }
+    let updates = training.stages.iter().map(|stage| (pipelines, training.update_of(stage)));
     let mut works = Vec::from_iter(updates);
     for phase in [Phase::Forward, Phase::Backward] {
         works.extend(layer.output(phase).work.map(|work| (m * pipelines, work)));
@@ -317,7 +344,6 @@ fn estimate(training: &Training, entry: &Blueprint) -> Result<Estimate, Invalid>
         }
         estimate.compute(times * time(work));
     }
-    let sends = 2.0 * pipelines * m * f64::from(pipeline.virtual_stages() - 1);
-    estimate.messages(sends, training.activation_slice, false, entry);
+    estimate.messages(training.sends(), training.activation_slice, false, entry);
     Ok(estimate)
 }

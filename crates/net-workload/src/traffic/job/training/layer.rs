@@ -6,12 +6,14 @@ use super::computing::{Computing, Work};
 use super::dispatch::Dispatch;
 use super::recipe::{Overlap, Recipe, Recompute, Sharding};
 use super::schedule::Phase;
+use super::streams::Unit;
 use crate::traffic::collectives::collective::Operation;
 use crate::traffic::collectives::collective::Operation::{Allgather, Allreduce, Alltoall, ReduceScatter};
 use crate::traffic::collectives::collective::{Algorithm, Collective};
 use crate::traffic::job::transformer::experts::Way;
 use crate::traffic::job::transformer::grid::Kind::{self, Context, Data, Expert, Tensor};
 use crate::traffic::job::transformer::grid::{Axis, Grid};
+use crate::traffic::job::transformer::shard::Shard;
 use crate::traffic::job::transformer::{Transformer, bytes};
 
 #[derive(Clone, Copy)]
@@ -35,20 +37,22 @@ pub struct Layer {
     steps: [Vec<Step>; 4],
     /// The output layer's, likewise.
     output: [Step; 4],
-    pub gathers: Vec<Communication>,
-    pub reductions: Vec<Communication>,
+    /// By [`Unit`].
+    pub gathers: [Vec<Communication>; 2],
+    pub reductions: [Vec<Communication>; 2],
 }
 
 /// What a layer's steps are made of.
 pub struct Parts<'a> {
     pub model: &'a Transformer,
+    pub shard: &'a Shard,
     pub recipe: &'a Recipe,
     pub grid: &'a Grid,
     pub computing: &'a Computing,
     pub dispatch: &'a Dispatch,
     /// An expert group's rails, and its servers.
     pub dispatch_axes: [Axis; 2],
-    /// The ranks that hold the same [weights](Transformer::weights).
+    /// The ranks that hold the same [weights](Shard::weights).
     pub replica_axes: [Axis; 2],
     /// The collective for the groups of an axis, by this algorithm if one is given.
     pub choose: &'a dyn Fn(Operation, Bytes, Axis, Option<Algorithm>) -> Collective,
@@ -72,7 +76,7 @@ impl Layer {
         Self {
             steps: [forward, backward, input_gradient, weight_gradient],
             output: [1.0, 2.0, 1.0, 1.0].map(output),
-            gathers: if is_sharded { parts.of_weights(Allgather, model.element) } else { Vec::new() },
+            gathers: if is_sharded { parts.of_weights(Allgather, model.element) } else { Default::default() },
             reductions: parts
                 .of_weights(if is_sharded { ReduceScatter } else { Allreduce }, recipe.gradient_element),
         }
@@ -86,11 +90,12 @@ impl Layer {
         &self.output[phase as usize]
     }
 
-    /// Each at least once, since the way back has all those of the way forward.
-    pub fn communications(&self) -> impl Iterator<Item = &Communication> {
+    /// Each of a stage's at least once, since the way back has all those of the way forward.
+    pub fn communications(&self, has_table: bool) -> impl Iterator<Item = &Communication> {
+        let units = ..=if has_table { Unit::Table } else { Unit::Layer } as usize;
         let of_passes =
             self.steps(Phase::Backward).iter().flat_map(|step| step.communications.iter().flatten());
-        of_passes.chain(&self.gathers).chain(&self.reductions)
+        of_passes.chain(self.gathers[units].iter().chain(&self.reductions[units]).flatten())
     }
 }
 
@@ -125,7 +130,7 @@ impl Parts<'_> {
     }
 
     fn feed_forward(&self, work: Work) -> Vec<Step> {
-        let [there, back] = [(Way::ToExperts, self.recipe.input_element), (Way::Back, self.model.element)]
+        let [there, back] = [(Way::ToExperts, self.model.input_element), (Way::Back, self.model.element)]
             .map(|(way, element)| self.routing(way, element));
         let routed = |steps: &[Step]| [there.as_slice(), steps, back.as_slice()].concat();
         match self.of_tensor() {
@@ -143,8 +148,8 @@ impl Parts<'_> {
     }
 
     fn of_context(&self, operation: Operation) -> Option<Communication> {
-        let [t, c] = [Tensor, Context].map(|kind| f64::from(self.grid.degree(kind)));
-        let vector = self.model.bytes(c * self.recipe.tokens * self.model.kv_width / t);
+        let tokens = f64::from(self.grid.degree(Context)) * self.recipe.tokens;
+        let vector = self.model.bytes(tokens * self.shard.kv_width);
         self.communication(operation, vector, self.grid.axis(&[Context]), Context, None)
     }
 
@@ -155,14 +160,18 @@ impl Parts<'_> {
             let messages = f64::from(self.grid.group_size(axis)) * self.dispatch.mean_shares[level];
             let vector = bytes((messages * elements).round().max(1.0), element);
             let even = self.communication(Alltoall, vector, axis, Expert, Some(self.dispatch_algorithm))?;
-            Some(Communication { way: (self.model.skew > 0.0).then_some(way), ..even })
+            Some(Communication {
+                way: (self.model.skew > 0.0 || self.dispatch.has_unequal_parts()).then_some(way),
+                ..even
+            })
         });
         (self.grid.degree(Expert) > 1).then_some(Step { work: None, communications })
     }
 
-    fn of_weights(&self, operation: Operation, element: Bytes) -> Vec<Communication> {
+    fn of_weights(&self, operation: Operation, element: Bytes) -> [Vec<Communication>; 2] {
         let of = |(weights, axis)| self.communication(operation, bytes(weights, element), axis, Data, None);
-        self.model.weights(self.grid).into_iter().zip(self.replica_axes).filter_map(of).collect()
+        [self.shard.weights(), [self.recipe.table, 0.0]]
+            .map(|unit| unit.into_iter().zip(self.replica_axes).filter_map(of).collect())
     }
 
     fn communication(

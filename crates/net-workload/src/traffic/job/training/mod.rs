@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  keys ─▶ recipe ─┬─▶ computing, dispatch ─▶ layer ─┬─▶ plan ─▶ executor ─▶ tasks
-//!                  └─▶ schedule ────────────▶ stage ─┘              └─▶ clock, pacers, ideal ─▶ bubble
+//!                  └─▶ schedule ─▶ streams ─▶ stage ─┘              └─▶ clock, pacers, ideal ─▶ bubble
 //! ```
 
 mod bubble;
@@ -14,17 +14,17 @@ mod ideal;
 pub mod keys;
 mod layer;
 mod pacers;
-mod placement;
 mod plan;
 mod recipe;
 mod schedule;
 mod stage;
+mod streams;
 mod team;
 
 use serde_json::json;
 use warpsim_model::{Bytes, Random, Summary, Time, Warning};
 
-use self::executor::Progress;
+use self::executor::{FORWARD_TAGS, Progress};
 use self::plan::Training;
 use super::program::{Group, News, Planned, Program, Task};
 use super::split::Split;
@@ -39,6 +39,8 @@ pub const ABOUT: &str =
 
 /// From this number on, the tally has a sum for each [`Kind`]: the picoseconds that each stage's pacers have lost to it.
 const LOST: u8 = 240;
+/// Two more have the low and the high halves of each rank's [time in transit](clock::Clock::in_transit).
+const IN_TRANSIT: u8 = LOST + 5;
 
 impl Program for Training {
     type Progress = Progress;
@@ -63,6 +65,16 @@ impl Program for Training {
         progress.clock.start();
     }
 
+    fn note_arrival(&self, progress: &mut Progress, tag: u32) {
+        if tag >= FORWARD_TAGS {
+            progress.clock.receive();
+        }
+    }
+
+    fn has_gpus(&self) -> bool {
+        true
+    }
+
     fn next(&self, rank: u32, progress: &mut Progress) -> Option<(u32, Task)> {
         match progress.team {
             Some(_) => self.next_task_of_team(progress),
@@ -85,11 +97,12 @@ impl Program for Training {
     fn communications(&self) -> impl Iterator<Item = (u32, Task)> {
         let schedule::Pipeline { stages, interleave, .. } = self.pipeline;
         (0..self.grid.ranks).flat_map(move |rank| {
-            let collectives = self.layer.communications().map(move |it| {
+            let stage = self.grid.place(Pipeline, rank);
+            let has_table = self.stages[stage as usize].gradients.counts()[1] > 0;
+            let collectives = self.layer.communications(has_table).map(move |it| {
                 let (group, place) = self.grid.locate(it.axis, rank);
                 Task::Collective { collective: it.collective, group, place, first_tag: 0 }
             });
-            let stage = self.grid.place(Pipeline, rank);
             let ways = [(1, stage + 1 < stages), (stages - 1, stage > 0)].into_iter();
             let ways = ways.filter(move |&(_, has_neighbour)| has_neighbour || interleave > 1);
             collectives
@@ -109,8 +122,8 @@ impl Program for Training {
 
     fn size_by(&self, sizing: u8, rank: u32, planned: Planned) -> Bytes {
         let Some(rule) = usize::from(sizing).checked_sub(1) else { return planned.size };
-        let [_, server] = [Way::ToExperts, Way::Back][rule % 2].owner_and_server(planned.places);
-        let weight = self.dispatch.weight(rule / 2, self.grid.place(Expert, rank), server);
+        let places = [Way::ToExperts, Way::Back][rule % 2].owner_and_server(planned.places);
+        let weight = self.dispatch.weight(rule / 2, &self.grid, rank, places);
         Bytes((planned.size.0 as f64 * weight).round() as u64)
     }
 
@@ -132,14 +145,16 @@ impl Program for Training {
         for (kind, lost) in (0..).zip(self.lost(progress)) {
             *tally.sums.at(LOST + kind) += (lost.0 as f64 * say).round() as u64;
         }
+        *tally.sums.at(IN_TRANSIT) += progress.clock.in_transit % (1 << 32);
+        *tally.sums.at(IN_TRANSIT + 1) += progress.clock.in_transit >> 32;
         progress.team.as_ref().map(|team| self.computed_by(rank, team))
     }
 
     fn divide(&self, split: &mut Split, totals: &Totals) {
-        self.divide_idle_time(split, |kind: Kind| {
-            let lost = totals.sums.get(&(LOST + kind as u8)).copied().unwrap_or(0);
-            lost as f64 / f64::from(self.iterations.max(1))
-        });
+        let sum = |number: u8| totals.sums.get(&number).copied().unwrap_or(0);
+        let in_transit = sum(IN_TRANSIT).wrapping_add(sum(IN_TRANSIT + 1) << 32);
+        let lost = |kind: Kind| sum(LOST + kind as u8) as f64 / f64::from(self.iterations.max(1));
+        self.divide_idle_time(split, lost, Time((in_transit as f64 / self.sends().max(1.0)) as u64));
     }
 
     fn add_figures(&self, iteration: Option<Time>, label: &str, summary: &mut Summary) {
@@ -148,7 +163,7 @@ impl Program for Training {
         let [tokens, flops] = [self.tokens, self.operations / f64::from(self.grid.ranks)].map(each_second);
         summary.json.entry("exposed_by_kind_ps").or_insert(json!(null));
         summary.json.extend([
-            ("memory_bytes".into(), json!(self.memory().total().0)),
+            ("memory_bytes".into(), json!(stage::memory(&self.stages).total().0)),
             ("tokens_per_second".into(), json!(tokens)),
             ("flops_per_rank".into(), json!(flops)),
         ]);
@@ -158,14 +173,20 @@ impl Program for Training {
                 flops / 1e12
             );
         }
-        summary.text += &format!("\nmemory           {} ({label})", self.memory());
+        summary.text += &format!("\nmemory           {} ({label})", stage::memory(&self.stages));
         if !self.has_memory_traffic {
             summary.text += "\ncomputing        counts operations alone, since no machine or `host.memory_bandwidth` is given";
         }
     }
 
     fn describe(&self) -> Vec<String> {
-        vec![self.grid.to_string(), self.memory().to_string()]
+        let schedule::Pipeline { order, micro_batches, .. } = self.pipeline;
+        let batch = format!(
+            "a batch of {} sequences, in {micro_batches} micro-batches for each pipeline, by \"{}\"",
+            self.batch,
+            order.name()
+        );
+        vec![self.grid.to_string(), batch, stage::memory(&self.stages).to_string()]
     }
 
     fn warnings(&self) -> Vec<Warning> {

@@ -10,7 +10,7 @@ use super::dispatch::Dispatch;
 use super::layer::Layer;
 use super::recipe::Sharding;
 use super::schedule;
-use super::stage::{Memory, Stage};
+use super::stage::Stage;
 use crate::traffic::job::transformer::grid::Grid;
 use crate::traffic::shuffle::Shuffle;
 
@@ -48,6 +48,10 @@ pub struct Training {
     /// The share of its rate of computing that a rank loses while it communicates.
     pub(super) overlap_cost: f64,
     pub(super) iterations: u32,
+    /// The sequences of an iteration.
+    pub(super) batch: u64,
+    /// The picoseconds in which the optimiser updates one weight.
+    pub(super) update: f64,
     /// What a rank sends to the next stage.
     pub(super) activation_slice: Bytes,
     /// Of each place in an expert group, over the mean.
@@ -65,8 +69,11 @@ pub struct Training {
 }
 
 impl Training {
-    /// That of the fullest rank.
-    pub(super) fn memory(&self) -> Memory {
-        self.stages.iter().map(|stage| stage.memory).max_by_key(|it| it.total()).expect("there is a stage")
+    /// The messages between stages, of all ranks in all iterations.
+    pub(super) fn sends(&self) -> f64 {
+        let pipelines = f64::from(self.iterations) * f64::from(self.grid.ranks / self.pipeline.stages);
+        2.0 * pipelines
+            * f64::from(self.pipeline.micro_batches)
+            * f64::from(self.pipeline.virtual_stages() - 1)
     }
 }

@@ -9,17 +9,18 @@ pub struct Recipe {
     /// Those of one micro-batch that a tensor group has.
     pub tokens: f64,
     pub vocabulary: f64,
-    pub precision: Precision,
+    /// A rank's weights of the embeddings, and as many of the output layer.
+    pub table: f64,
     pub recompute: Recompute,
     pub attention: Attention,
     pub sharding: Sharding,
     pub overlap: Vec<Overlap>,
     /// Whether a tensor group shares the tokens between its products.
     pub splits_sequence: bool,
+    /// So what a rank has there of a token's activation, on average.
+    pub own_hidden: f64,
     pub servers_per_token: Option<u32>,
     pub gradient_element: Bytes,
-    /// Of what a product takes in: the tokens that go out to experts, and the activations that are kept.
-    pub input_element: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
@@ -31,17 +32,6 @@ pub enum Sharding {
     Optimizer,
     /// The weights too: they are gathered for each pass, and gradients are scattered after each backward pass.
     Full,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Precision {
-    /// 16 bits.
-    Bf16,
-    /// The same as `bf16` here.
-    Fp16,
-    /// The layers' products run at twice the rate, and tokens go out to experts with a byte for each element.
-    Fp8,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]

@@ -19,6 +19,13 @@ pub enum Order {
     Dualpipe,
 }
 
+impl Order {
+    /// As a scenario spells it.
+    pub fn name(self) -> &'static str {
+        ["1f1b", "zero-bubble", "dualpipe"][self as usize]
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Phase {
     Forward,
@@ -58,6 +65,17 @@ impl Pipeline {
 
     pub fn layers_of(&self, virtual_stage: u32) -> u32 {
         layers_of_stage(self.layers, virtual_stage, self.virtual_stages())
+    }
+
+    /// Whether a virtual stage has the embeddings, and the output layer.
+    pub fn tables_of(&self, virtual_stage: u32) -> [bool; 2] {
+        [virtual_stage == 0, virtual_stage + 1 == self.virtual_stages()]
+    }
+
+    /// Whether a pass goes through one of those before its layers, and after them.
+    pub fn tables_on(&self, pass: Pass) -> [bool; 2] {
+        let [embeddings, output] = self.tables_of(pass.virtual_stage);
+        if pass.phase == Forward { [embeddings, output] } else { [output, embeddings] }
     }
 
     /// The micro-batches that go through one copy of the weights.

@@ -24,7 +24,7 @@ impl Way {
 }
 
 /// The tokens that each of so many ranks serves, over the mean. Experts are dealt to them at random.
-pub fn loads(model: &Transformer, ranks: u32, random: &mut Random) -> Vec<f64> {
+pub(super) fn loads(model: &Transformer, ranks: u32, random: &mut Random) -> Vec<f64> {
     if model.skew == 0.0 {
         return vec![1.0; ranks as usize];
     }

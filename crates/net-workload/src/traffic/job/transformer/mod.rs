@@ -2,7 +2,11 @@
 
 pub mod experts;
 pub mod grid;
+pub mod memory;
+pub mod placement;
+pub mod precision;
 pub mod presets;
+pub mod shard;
 mod teams;
 
 use schemars::JsonSchema;
@@ -10,9 +14,11 @@ use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
 use self::grid::{Grid, Kind, Parallel};
+use self::precision::Precision;
 use self::presets::Preset;
 use super::choice::Named;
 use crate::scenario::keys::Keys;
+use crate::traffic::blueprint::Blueprint;
 
 #[derive(Default, Deserialize, JsonSchema)]
 pub struct ModelKeys {
@@ -26,14 +32,15 @@ pub struct ModelKeys {
     feed_forward: Option<u64>,
     /// Whether a feed-forward block has three matrices, as with SwiGLU, and not two. Default: `false`.
     gated: Option<bool>,
-    /// The heads of attention. Default: none.
+    /// The heads of attention. No rank has a part of one. Default: none.
     heads: Option<u64>,
     /// The heads of keys and values, which the `heads` share. Default: as many as those.
     kv_heads: Option<u64>,
     /// The elements of a token's queries in all heads together, so a pair of tokens costs four times as many operations.
     /// Default: `hidden`.
     attention_width: Option<u64>,
-    /// The elements of keys and values for a token in a layer, if they are compressed.
+    /// The elements of keys and values for a token in a layer, if they are compressed. Without `kv_heads`, each rank of a
+    /// tensor group has them all.
     /// Default: 2 × `attention_width` × `kv_heads` / `heads`.
     kv_width: Option<u64>,
     /// The weights of a layer's attention. Default: `hidden` × (2 × `attention_width` + `kv_width`).
@@ -47,7 +54,9 @@ pub struct ModelKeys {
     /// The i-th most popular expert gets tokens in proportion to 1 / i to this power. Default: `0`.
     expert_skew: Option<f64>,
     /// The size of a weight, or of an element of an activation. Default: `"2B"`.
-    pub element: Option<Bytes>,
+    element: Option<Bytes>,
+    /// That of the layers' matrix products. `element` overrides the sizes that follow from it. Default: `"bf16"`.
+    precision: Option<Precision>,
     /// How it is split among ranks.
     #[serde(default)]
     pub parallel: Parallel,
@@ -58,24 +67,29 @@ pub struct ModelKeys {
     pub algorithm: Named,
 }
 
-/// Weights are those of one whole layer.
+/// Weights and widths are those of one whole layer. A rank has a [shard](shard::Shard) of them.
 pub struct Transformer {
     pub layers: u32,
     pub hidden: f64,
-    pub kv_width: f64,
-    pub attention_weights: f64,
+    kv_width: f64,
+    attention_weights: f64,
     attention_width: f64,
-    pub heads: f64,
+    heads: f64,
+    /// Those of queries, and of keys and values, if the model says how many there are.
+    whole_heads: [Option<f64>; 2],
     /// Of the feed-forward blocks that every token goes through.
-    pub dense_weights: f64,
-    pub dense_width: f64,
+    dense_weights: f64,
+    dense_width: f64,
     /// Of one expert that tokens are routed to. A dense model has none.
-    pub expert_weights: f64,
-    pub expert_width: f64,
+    expert_weights: f64,
+    expert_width: f64,
     pub experts: u32,
     pub experts_per_token: f64,
     pub skew: f64,
+    pub precision: Precision,
     pub element: Bytes,
+    /// Of what a product takes in: tokens that go out to experts, activations that are kept, and weights that are served.
+    pub input_element: Bytes,
     /// Its layers over those of its preset, if it has one.
     pub share_of_preset: f64,
 }
@@ -86,8 +100,9 @@ const USUAL_HEAD: f64 = 128.0;
 const MOST_EXPERTS: u64 = 1 << 20;
 
 impl Transformer {
-    pub fn new(given: &ModelKeys, keys: Keys) -> Result<Self, Invalid> {
-        let preset: ModelKeys = given.preset.map(Preset::model).unwrap_or_default();
+    pub fn new(given: &ModelKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let (keys, preset): (_, ModelKeys) =
+            (entry.keys, given.preset.map(Preset::model).unwrap_or_default());
         let value = |key: fn(&ModelKeys) -> Option<u64>| key(given).or(key(&preset));
         let size = |key, value: Option<u64>, default: f64| {
             value.map_or(Ok(default), |value| keys.within(key, value, 1..=1 << 48).map(|it| it as f64))
@@ -106,6 +121,8 @@ impl Transformer {
         let heads = size("heads", value(|it| it.heads), hidden / USUAL_HEAD)?;
         let width = size("attention_width", given.attention_width, head.map_or(hidden, |head| heads * head))?;
         let kv_width = given.kv_width.or(preset.kv_width.filter(|_| given.kv_heads.is_none()));
+        let query_heads = value(|it| it.heads).map(|_| heads);
+        let key_heads = value(|it| it.kv_heads).or(kv_width.map(|_| 1)).map(|it| it as f64).or(query_heads);
         let kv_width = size("kv_width", kv_width, 2.0 * width * kv_share)?;
         let attention = preset.attention_weights.filter(|_| given.kv_heads.is_none());
         let attention = given.attention_weights.or(attention);
@@ -116,6 +133,8 @@ impl Transformer {
         let per_token = value(|it| it.experts_per_token).unwrap_or(experts.min(2));
         let (dense_width, expert_width) =
             (block * (f64::from(shared) + f64::from(experts == 1)), block * f64::from(experts > 1));
+        let precision = Precision::choose(given.precision, preset.precision, entry)?;
+        let element = element(keys, "element", given.element.unwrap_or(Bytes(2)))?;
         Ok(Self {
             share_of_preset: f64::from(layers) / preset.layers.unwrap_or(layers.into()) as f64,
             layers,
@@ -124,6 +143,7 @@ impl Transformer {
             attention_weights: size("attention_weights", attention, hidden * (2.0 * width + kv_width))?,
             attention_width: width,
             heads,
+            whole_heads: [query_heads, key_heads],
             dense_weights: matrices * hidden * dense_width,
             dense_width,
             expert_weights: matrices * hidden * expert_width,
@@ -131,43 +151,32 @@ impl Transformer {
             experts: experts as u32,
             experts_per_token: keys.within("experts_per_token", per_token, 1..=experts)? as f64,
             skew: keys.within("expert_skew", given.expert_skew.unwrap_or(0.0), 0.0..=10.0)?,
-            element: element(keys, "element", given.element.unwrap_or(Bytes(2)))?,
+            precision,
+            element,
+            input_element: if precision == Precision::Fp8 && given.element.is_none() {
+                Bytes(1)
+            } else {
+                element
+            },
         })
     }
 
-    /// The operations of a layer's attention, for so many tokens that look at so many `pairs` of tokens in all.
-    pub fn attention(&self, tokens: f64, pairs: f64) -> f64 {
-        2.0 * tokens * self.attention_weights + self.attending(pairs)
+    /// The weights of a layer that one token goes through.
+    pub fn active_weights(&self) -> f64 {
+        self.attention_weights + self.dense_weights + self.experts_per_token * self.expert_weights
     }
 
-    /// Those of them that the pairs take.
-    pub fn attending(&self, pairs: f64) -> f64 {
-        4.0 * pairs * self.attention_width
+    /// The operations of a layer for a token that looks at so many.
+    pub fn operations(&self, context: f64) -> f64 {
+        2.0 * self.active_weights() + 4.0 * context * self.attention_width
     }
 
-    /// The elements that a layer keeps of each token, for its way back. For a plain model they are the 17 × `hidden` of
-    /// Korthikanti and others.
-    pub fn kept_elements(&self) -> f64 {
-        // The input and the output of two norms, and two masks of half the size.
-        let around = 5.0 * self.hidden;
-        // Queries and their results, keys and values.
-        let attention = 2.0 * self.attention_width + self.kv_width;
-        // What goes into the activation and what comes out. A gated one has two inputs, whose product is computed again.
-        around + attention + 2.0 * (self.dense_width + self.experts_per_token * self.expert_width)
-    }
-
-    /// A rank's weights in one layer: those that all tokens use, and those of its experts.
-    pub fn weights(&self, grid: &Grid) -> [f64; 2] {
-        let [t, e] = [Kind::Tensor, Kind::Expert].map(|kind| f64::from(grid.degree(kind)));
-        [
-            (self.attention_weights + self.dense_weights) / t,
-            f64::from(self.experts) / e * self.expert_weights / t,
-        ]
-    }
-
-    /// The operations of a layer's feed-forward blocks, for a rank's own tokens, and as many as its experts serve in full.
-    pub fn feed_forward(&self, own: f64, served: f64) -> f64 {
-        2.0 * (own * self.dense_weights + served * self.experts_per_token * self.expert_weights)
+    /// The tokens that each place in an expert group serves, over the mean.
+    pub fn loads(&self, grid: &Grid, entry: &mut Blueprint) -> Vec<f64> {
+        if self.skew > 0.0 && grid.degree(Kind::Expert) == 1 {
+            entry.ignore("expert_skew", "`parallel.expert` is 1, so every rank has all experts");
+        }
+        experts::loads(self, grid.degree(Kind::Expert), &mut entry.random)
     }
 
     /// Its ranks, of which there may be as many as `endpoints`.

@@ -28,7 +28,7 @@ impl Preset {
             }
             Self::DeepSeek => {
                 "layers = 61, hidden = 7168, feed_forward = 2048, gated = true, heads = 128, kv_width = 576, \
-                 attention_weights = 187_105_280, experts = 256, experts_per_token = 8, shared_experts = 1"
+                 attention_weights = 187_105_280, experts = 256, experts_per_token = 8, shared_experts = 1, precision = 'fp8'"
             }
         })
     }
@@ -53,7 +53,7 @@ impl Preset {
             }
             Self::DeepSeek => {
                 "sequence = 4096, batch = 15360, sharding = 'optimizer', gradient_element = '4B', vocabulary = 129_280, \
-                 precision = 'fp8', schedule = 'dualpipe', overlap = ['data', 'expert'], servers_per_token = 4, \
+                 schedule = 'dualpipe', overlap = ['data', 'expert'], servers_per_token = 4, \
                  parallel = { pipeline = 16, expert = 64, sequence = true }"
             }
         })
