@@ -67,3 +67,13 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## With one account of a rank
+
+These pinned [wrong values](one-account-of-a-rank.md), and now pin the right ones as exactly. None has been checked independently yet.
+
+| test | change |
+| --- | --- |
+| `memory_counts_weights_gradients…`, `dualpipe_holds_twice_the_weights…`, `what_a_layer_keeps_follows_from_its_shape` | They count the layer that is computed again, the output layer's results and the experts' copies. Dividing all activations by the tensor degree needs `parallel.sequence`. |
+| `a_service_that_does_not_fit_is_refused_by_key` | Two pools with GPUs left over now run, as the manual says. A pool that is too small is still refused. |
+| `the_host_and_the_gpu_work_side_by_side…`, `a_node_starts_when_all_that_it_depends_on_have_finished` | Waiting for the host, or for another rank's computing, is the bubble. |

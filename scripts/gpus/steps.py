@@ -97,14 +97,17 @@ def job(row: Row, layers: int) -> Keys:
     wanted = int(row["expert"]) * int(row["expert_tensor"] or 1) // tensor
     expert = max(size for size in range(1, max(wanted, 1) + 1) if math.gcd(replicas, experts) % size == 0)
     together = replicas * int(row["micro_batch"])
-    copied = "hidden feed_forward heads kv_heads attention_weights attention_width vocabulary"
+    copied = "hidden feed_forward heads kv_heads attention_weights attention_width"
     copied += " experts experts_per_token shared_experts sequence micro_batch servers_per_token"
+    # Tables that move beside few layers are not hidden as they are beside many. So a lone stage's shrink with its layers.
+    share = layers / int(row["layers"]) if row["pipeline"] == "1" else 1
     return {
         "kind": "training",
         "layers": layers,
         **{key: int(row[key]) for key in copied.split() if row[key] and (key != "servers_per_token" or expert > 1)},
         **{key: row[key] for key in ("schedule", "sharding", "recompute")},
         "batch": math.ceil(int(row["batch"]) / together) * together,
+        "vocabulary": round(int(row["vocabulary"] or 0) * share),
         "gated": row["gated"] == "1",
         "interleave": interleave(row),
         "attention": "unfused" if row["attention"] == "unfused" else "fused",

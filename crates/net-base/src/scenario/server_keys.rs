@@ -95,8 +95,8 @@ pub struct HostCosts {
     pub attention_flops: Option<f64>,
     /// A GPU's memory. A model that needs more gets a warning, and inference keeps no more caches than fit. Default: no limit.
     pub memory: Option<Bytes>,
-    /// How fast a GPU reads and writes its memory, in training, inference and Chakra traces. Default: but for
-    /// inference, no limit.
+    /// How fast a GPU reads and writes its memory, in training, inference and Chakra traces. Default: in training
+    /// and traces, no limit.
     pub memory_bandwidth: Option<Bandwidth>,
     /// The library that does collectives.
     pub library: LibraryChoice,

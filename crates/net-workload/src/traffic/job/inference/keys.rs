@@ -192,7 +192,7 @@ impl ServingKeys {
 }
 
 /// What the fullest rank needs to serve the longest request, and the tokens of caches that each of its batches has room for.
-/// A model that does not fit has a warning, and no such limit.
+/// A model whose weights alone do not fit has a warning, and no such limit.
 fn memory(
     model: &Transformer,
     shard: &Shard,
@@ -208,7 +208,7 @@ fn memory(
         (weights, "of weights"),
         (longest as f64 * of_a_token, "for the longest request's cache"),
     ]);
-    let room = entry.gpu_memory().filter(|_| memory.fits(entry));
+    let room = entry.gpu_memory().filter(|room| room.0 as f64 > weights);
     (
         memory,
         room.map_or(u64::MAX, |room| ((room.0 as f64 - weights) / of_a_token) as u64 / u64::from(stages)),
