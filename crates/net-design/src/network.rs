@@ -28,6 +28,7 @@ use crate::probe::Probe;
 use crate::recording::Recording;
 use crate::router::timings::Timings;
 use crate::router::{Hello, RouterDesign};
+use crate::shared_gpus;
 use crate::transit::Transits;
 use crate::transport::Transport;
 
@@ -168,13 +169,10 @@ impl Network {
 
     /// What is doubtful in the design, whatever a run shows.
     pub fn warnings(&self) -> Vec<Warning> {
+        let shared =
+            shared_gpus::warning(&self.traffic, &self.traffic_scopes, &self.placement, |it| self.label(it));
         let of_traffic = self.traffic.iter().flat_map(|pattern| pattern.warnings());
-        self.topology
-            .unused_ports()
-            .into_iter()
-            .chain(of_traffic)
-            .chain(crate::shared_gpus::warning(self))
-            .collect()
+        self.topology.unused_ports().into_iter().chain(of_traffic).chain(shared).collect()
     }
 
     pub fn planes(&self) -> u16 {

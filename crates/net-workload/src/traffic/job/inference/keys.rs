@@ -18,7 +18,7 @@ use crate::traffic::job::transformer::grid::Kind::{Expert, Pipeline, Tensor};
 use crate::traffic::job::transformer::memory::Memory;
 use crate::traffic::job::transformer::presets::Preset;
 use crate::traffic::job::transformer::shard::Shard;
-use crate::traffic::job::transformer::{ModelKeys, Transformer, placement};
+use crate::traffic::job::transformer::{ModelKeys, Transformer, experts, placement};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::{Blueprint, Members, Selection};
 
@@ -58,7 +58,7 @@ impl Inference {
         };
         let (batch, tokens) =
             (limit("batch", given.batch, 256)?, limit("batch_tokens", given.batch_tokens, 8192)?);
-        let (loads, shard) = (model.loads(grid, entry), Shard::new(&model, grid));
+        let (loads, shard) = (experts::loads(&model, grid, entry), Shard::new(&model, grid));
         let requests = requests.draw(entry)?;
         let (memory, cached) = memory(&model, &shard, grid.degree(Pipeline), &requests, entry);
         let limits = Limits { requests: batch, tokens, cached };

@@ -22,7 +22,7 @@ use crate::traffic::job::transformer::grid::Kind::{Context, Data, Expert, Pipeli
 use crate::traffic::job::transformer::grid::{Grid, Parallel, share};
 use crate::traffic::job::transformer::presets::Preset;
 use crate::traffic::job::transformer::shard::Shard;
-use crate::traffic::job::transformer::{self, ModelKeys, Transformer, placement};
+use crate::traffic::job::transformer::{self, ModelKeys, Transformer, experts, placement};
 use crate::traffic::job::{Job, choice};
 use crate::traffic::shuffle::Shuffle;
 
@@ -83,7 +83,7 @@ pub fn job(
     shape.algorithm.check(entry)?;
     entry.require_flops()?;
     let order = Shuffle::new(grid.ranks, &mut entry.random);
-    let (loads, shard) = (model.loads(&grid, entry), Shard::new(&model, &grid));
+    let (loads, shard) = (experts::loads(&model, &grid, entry), Shard::new(&model, &grid));
     let load = loads.iter().copied().fold(1.0, f64::max);
     let holdings = Holdings { model: &model, shard: &shard, recipe: &recipe, grid: &grid, load };
     let stages = stages(&holdings, &mut pipeline, given.batch.is_none(), entry);

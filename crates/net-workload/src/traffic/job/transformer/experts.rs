@@ -1,9 +1,11 @@
 //! How unevenly tokens go to the ranks that hold experts.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Random};
+use warpsim_model::Portable;
 
 use super::Transformer;
+use super::grid::{Grid, Kind};
+use crate::traffic::blueprint::Blueprint;
 use crate::traffic::shuffle::Shuffle;
 
 /// The way that tokens take in an all-to-all.
@@ -23,12 +25,16 @@ impl Way {
     }
 }
 
-/// The tokens that each of so many ranks serves, over the mean. Experts are dealt to them at random.
-pub(super) fn loads(model: &Transformer, ranks: u32, random: &mut Random) -> Vec<f64> {
+/// The tokens that each place in an expert group serves, over the mean. Experts are dealt to them at random.
+pub fn loads(model: &Transformer, grid: &Grid, entry: &mut Blueprint) -> Vec<f64> {
+    let ranks = grid.degree(Kind::Expert);
+    if model.skew > 0.0 && ranks == 1 {
+        entry.ignore("expert_skew", "`parallel.expert` is 1, so every rank has all experts");
+    }
     if model.skew == 0.0 {
         return vec![1.0; ranks as usize];
     }
-    let (order, mut loads) = (Shuffle::new(model.experts, random), vec![0.0; ranks as usize]);
+    let (order, mut loads) = (Shuffle::new(model.experts, &mut entry.random), vec![0.0; ranks as usize]);
     let weight = |nth: u32| libm::pow(f64::from(nth + 1), -model.skew);
     let mut tails = vec![0.0; model.experts as usize + 1];
     (0..model.experts).rev().for_each(|nth| tails[nth as usize] = tails[nth as usize + 1] + weight(nth));

@@ -13,7 +13,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
-use self::grid::{Grid, Kind, Parallel};
+use self::grid::{Grid, Parallel};
 use self::precision::Precision;
 use self::presets::Preset;
 use super::choice::Named;
@@ -169,14 +169,6 @@ impl Transformer {
     /// The operations of a layer for a token that looks at so many.
     pub fn operations(&self, context: f64) -> f64 {
         2.0 * self.active_weights() + 4.0 * context * self.attention_width
-    }
-
-    /// The tokens that each place in an expert group serves, over the mean.
-    pub fn loads(&self, grid: &Grid, entry: &mut Blueprint) -> Vec<f64> {
-        if self.skew > 0.0 && grid.degree(Kind::Expert) == 1 {
-            entry.ignore("expert_skew", "`parallel.expert` is 1, so every rank has all experts");
-        }
-        experts::loads(self, grid.degree(Kind::Expert), &mut entry.random)
     }
 
     /// Its ranks, of which there may be as many as `endpoints`.
