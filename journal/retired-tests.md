@@ -67,3 +67,10 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## After 0.3.0
+
+| test | why |
+| --- | --- |
+| `what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one` | It demanded a utilisation of exactly 1 for a load of 0.9, which was the capped sum of two different windows. `what_is_sent_after_the_last_delivery_does_not_fill_a_link` demands 0.9 of the same run. |
+| `over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads` | It demanded no warning of `failing-link` in a steady window that leaves its fault out. It now demands `fault_not_measured` there, and as before no other. |

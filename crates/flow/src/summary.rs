@@ -1,9 +1,10 @@
 //! The `network` part of `estimate.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::expectation::{awaits_the_run, part_of};
+use warpsim_model::expectation::part_of;
 use warpsim_model::{Invalid, Screening, Statistics, Summary};
 use warpsim_net_base::rounding::roughly;
+use warpsim_net_workload::traffic::open_lists;
 use warpsim_network::fluid::View;
 
 use crate::run::Ending;
@@ -69,7 +70,9 @@ fn hedged(line: &str) -> Option<String> {
 /// That of a run in which nothing happens, which has all the figures.
 pub fn blank(view: View) -> Summary {
     let entries = view.traffic.iter().map(|_| Progress::default()).collect();
-    of(view, Screening::default(), Ending { entries, hangs: false, warnings: Vec::new() })
+    let mut blank = of(view, Screening::default(), Ending { entries, hangs: false, warnings: Vec::new() });
+    open_lists(&mut blank.json["network"]);
+    blank
 }
 
 /// Refuses an expectation of what an estimate does not have.
@@ -80,9 +83,8 @@ pub fn check_expectations(view: View) -> Result<(), Invalid> {
     }
     let blank = blank(view).json;
     let is_absent = |figure: &str| {
-        let steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
-        steps.clone().try_fold(&blank["network"], part_of).is_none()
-            && !awaits_the_run(&blank["network"], steps)
+        let mut steps = figure.strip_prefix("network.").unwrap_or(figure).split('.');
+        steps.try_fold(&blank["network"], part_of).is_none()
     };
     let Some((number, figure)) = figures.find(|(_, figure)| is_absent(figure)) else { return Ok(()) };
     let problem = format!("a flow estimate has no packets or queues, and so no `{figure}`");

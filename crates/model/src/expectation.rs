@@ -6,6 +6,9 @@ use serde_json::Value;
 
 use crate::{Bandwidth, Bytes, Time};
 
+/// The only key of an [open list](open_list).
+const ANY_POSITION: &str = "0";
+
 /// A key, and how a figure must compare with its value.
 pub type Relation = (&'static str, fn(Ordering) -> bool);
 /// Those that an expectation can have.
@@ -39,18 +42,15 @@ pub fn part_of<'a>(value: &'a Value, step: &str) -> Option<&'a Value> {
     match (value, step.parse::<usize>()) {
         (Value::Array(list), Ok(position)) => list.get(position),
         (Value::Array(list), Err(_)) => list.iter().find(|entry| entry["name"] == step),
+        (_, Ok(_)) => value.get(ANY_POSITION),
         _ => value.get(step),
     }
 }
 
-/// Whether a path leads into a list that a `blank` result has nothing in, such as a job's `collectives`. Only a run
-/// can show whether there is such a figure.
-pub fn awaits_the_run<'a>(blank: &Value, steps: impl IntoIterator<Item = &'a str>) -> bool {
-    let mut steps = steps.into_iter();
-    steps.next().is_some_and(|step| match part_of(blank, step) {
-        Some(part) => awaits_the_run(part, steps),
-        None => blank.as_array().is_some_and(Vec::is_empty) && step.parse::<usize>().is_ok(),
-    })
+/// What a blank result has in place of a list that only a run can fill, such as a job's `collectives`. Every position in it
+/// gives the `sample`.
+pub fn open_list(sample: Value) -> Value {
+    Value::Object([(ANY_POSITION.to_owned(), sample)].into_iter().collect())
 }
 
 /// What a figure counts, as its name tells.

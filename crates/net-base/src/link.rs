@@ -149,12 +149,14 @@ impl Link {
 /// How sound a kind of link is.
 #[derive(Clone, Copy)]
 pub struct Condition {
+    /// The speed that it was bought for, whatever `links.slow` and its host leave of that.
+    pub rated: Bandwidth,
     /// The share of its rate that `links.slow` leaves it.
     pub share: f64,
     pub bit_error_rate: f64,
 }
 
-type Identity = (Tier, Time, Bandwidth, [u64; 2], [VariantId; 2]);
+type Identity = (Tier, Time, Bandwidth, [u64; 3], [VariantId; 2]);
 
 /// All the kinds of link that a topology asked for.
 pub struct Links {
@@ -287,13 +289,13 @@ impl Links {
         }
     }
 
-    pub fn custom(&mut self, tier: Tier, latency: Time, bandwidth: Bandwidth) -> Result<LinkKind, Invalid> {
-        let bandwidth = if tier == Tier::Endpoint { bandwidth.min(self.endpoint_limit) } else { bandwidth };
+    pub fn custom(&mut self, tier: Tier, latency: Time, rated: Bandwidth) -> Result<LinkKind, Invalid> {
+        let bandwidth = if tier == Tier::Endpoint { rated.min(self.endpoint_limit) } else { rated };
         self.add(
             tier,
             latency,
             bandwidth,
-            Condition { share: 1.0, bit_error_rate: self.given.bit_error_rate },
+            Condition { rated, share: 1.0, bit_error_rate: self.given.bit_error_rate },
             Default::default(),
         )
     }
@@ -330,7 +332,7 @@ impl Links {
             tier,
             latency,
             bandwidth,
-            [condition.share, condition.bit_error_rate].map(f64::to_bits),
+            [condition.rated.0, condition.share.to_bits(), condition.bit_error_rate.to_bits()],
             [near, far],
         );
         if let Some(&kind) = self.numbers.get(&key) {

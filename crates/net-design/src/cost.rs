@@ -10,8 +10,6 @@ use warpsim_net_base::scenario::keys::Keys;
 
 /// It keeps every total finite.
 const MOST: f64 = 1e15;
-/// A slow link's full rate is worked back from a rounded one, so it may be this share too high.
-const ROUNDING: f64 = 1e-6;
 
 #[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -71,21 +69,11 @@ type Scale = BTreeMap<Bandwidth, f64>;
 /// The price and the power of each part.
 pub struct PriceList(BTreeMap<Part, [Scale; 2]>);
 
+/// A total is unknown if the scenario gives it for none of the design's parts.
 #[derive(Serialize)]
 pub struct TotalCost {
-    pub price: f64,
-    pub watts: f64,
-}
-
-/// The speed that a link was bought for, whatever `links.slow` and its host leave of it.
-pub fn rated_speed(links: &Links, kind: LinkKind) -> Bandwidth {
-    let rate = Bandwidth((links.full_rate(kind).0 as f64 * (1.0 - ROUNDING)) as u64);
-    match links[kind].tier {
-        Tier::Endpoint if links[kind].bandwidth == links.endpoint_limit => {
-            rate.max(links.bandwidth(Tier::Endpoint).unwrap_or(rate))
-        }
-        _ => rate,
-    }
+    pub price: Option<f64>,
+    pub watts: Option<f64>,
 }
 
 impl Amount {
@@ -127,7 +115,7 @@ impl PriceList {
             .chain(parts)
         {
             let is_used = |&kind: &LinkKind| !matches!(part, Part::Link(tier) if tier != links[kind].tier);
-            let fastest = links.numbers().filter(is_used).map(|kind| rated_speed(links, kind)).max();
+            let fastest = links.numbers().filter(is_used).map(|kind| links.condition(kind).rated).max();
             let scale = |key, amount: &Option<Amount>| {
                 amount
                     .as_ref()
@@ -135,23 +123,27 @@ impl PriceList {
             };
             list.insert(part, [scale("price", &cost.price)?, scale("watts", &cost.watts)?]);
         }
-        let is_given = |cost: &Cost| cost.price.is_some() || cost.watts.is_some();
-        let left_out = of_links.clone().find(|&((tier, _), cost)| links.has(tier) && !is_given(cost));
-        if let Some(((_, name), _)) = left_out.filter(|_| of_links.clone().any(|(_, cost)| is_given(cost))) {
-            let problem = format!("this topology has {name} links, and only other kinds have a cost");
-            let fix = format!("add `{name} = {{ price = … }}` to `cost.link`, with 0 if they cost nothing");
-            return Err(Keys("cost.link").invalid(name, problem, fix));
+        // A copper cable draws no power, but every link has a price.
+        for (what, watts_suffice) in [("cost", true), ("price", false)] {
+            let is_given = |cost: &Cost| cost.price.is_some() || watts_suffice && cost.watts.is_some();
+            let left_out = of_links.clone().find(|&((tier, _), cost)| links.has(tier) && !is_given(cost));
+            if let Some(((_, name), _)) = left_out.filter(|_| of_links.clone().any(|(_, it)| is_given(it))) {
+                let problem = format!("this topology has {name} links, and only other kinds have a {what}");
+                let fix = format!("give `cost.link.{name}.price`, with 0 if they cost nothing");
+                return Err(Keys("cost.link").invalid(name, problem, fix));
+            }
         }
         Ok(Self(list))
     }
 
     pub fn total(&self, counts: &PartCounts) -> TotalCost {
         let [price, watts] = [0, 1].map(|figure| {
-            let each = |part, speed| self.0[&part][figure].range(speed..).next().map_or(0.0, |(_, it)| *it);
-            let sum: f64 =
-                counts.iter().map(|(&(part, speed), &count)| each(part, speed) * count as f64).sum();
+            let amounts =
+                counts.iter().filter(|(_, count)| **count > 0).filter_map(|(&(part, speed), &count)| {
+                    self.0[&part][figure].range(speed..).next().map(|(_, each)| each * count as f64)
+                });
             // Three parts at 0.1 must meet `at_most = 0.3`.
-            format!("{sum:.13e}").parse().unwrap_or(sum)
+            amounts.reduce(|sum, amount| sum + amount).map(|sum| format!("{sum:.13e}").parse().unwrap_or(sum))
         });
         TotalCost { price, watts }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use warpsim_model::Invalid;
 pub use warpsim_model::expectation::describe_verdict;
-use warpsim_model::expectation::{RELATIONS, Relation, Unit, awaits_the_run, part_of};
+use warpsim_model::expectation::{RELATIONS, Relation, Unit, part_of};
 use warpsim_net_base::scenario::keys::Keys;
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
@@ -99,8 +99,7 @@ impl Expectation {
     /// A `blank` result shows which figures there will be, so that a slip is found before the run.
     pub fn new(given: &ExpectKeys, keys: Keys, blank: &Value) -> Result<Self, Invalid> {
         let figure = &given.figure;
-        let sample = (!awaits_the_run(blank, steps(figure))).then(|| find(blank, figure)).transpose();
-        let sample = sample.map_err(|(problem, fix)| keys.invalid("figure", problem, fix))?;
+        let sample = find(blank, figure).map_err(|(problem, fix)| keys.invalid("figure", problem, fix))?;
         let mut bounds = Vec::new();
         for (relation @ (key, _), bound) in
             RELATIONS.into_iter().zip([&given.at_least, &given.at_most, &given.equals])
@@ -116,7 +115,7 @@ impl Expectation {
                 }
                 (Some(bound), _) => json!(bound),
             };
-            let (fits, form) = match sample.unwrap_or(&value) {
+            let (fits, form) = match sample {
                 Value::Bool(_) => (value.is_boolean() && key == "equals", "`equals`, with true or false"),
                 Value::String(_) => (value.is_string() && key == "equals", "`equals`, with text in quotes"),
                 _ => (value.is_number(), "a number, without quotes"),

@@ -2,7 +2,7 @@
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 use warpsim_net_base::ids::EndpointId;
-use warpsim_net_base::link::LinkKind;
+use warpsim_net_base::link::{LinkKind, Tier};
 use warpsim_net_topology::shortest_path;
 
 use crate::congestion::Protocol;
@@ -19,16 +19,32 @@ pub struct Stage {
     pub ahead: u64,
 }
 
-/// By one of the shortest paths, with no host costs, and with all links at their full rate.
+/// By the quickest of the shortest paths, with no host costs, and with all links at their full rate.
 pub fn of(ends @ [from, to]: [EndpointId; 2], manifest: Manifest, network: &Network) -> Option<Time> {
     if let Some((switch, peer)) = network.servers.scale_up.zip(network.servers.through_switch(from, to)) {
         let onward = if peer == to { Time::ZERO } else { of([peer, to], manifest, network)? };
         return Some(switch.latency + switch.bandwidth.time_for(manifest.size) + onward);
     }
     let (ahead, bytes) = last_packet(ends, manifest, network);
-    let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
-    let stages = path.into_iter().map(|link| Stage { link, rate: network.links.full_rate(link), ahead });
-    Some(along(stages, bytes, network))
+    let Network { topology, placement, links, .. } = network;
+    let time = |path: &[LinkKind]| {
+        along(path.iter().map(|&link| Stage { link, rate: links.full_rate(link), ahead }), bytes, network)
+    };
+    match are_paths_alike(network) {
+        true => Some(time(&shortest_path::links(ends, &**topology, placement)?)),
+        false => shortest_path::least_time(ends, (&**topology, placement, links), time),
+    }
+}
+
+/// Whether all the shortest paths between two endpoints take equally long. A dragonfly's may have more or fewer local links.
+fn are_paths_alike(Network { links, topology_kind, .. }: &Network) -> bool {
+    let is_uniform = |tier| {
+        let kinds = links.numbers().filter(|&kind| links[kind].tier == tier);
+        let mut terms =
+            kinds.map(|kind| (links[kind].latency, links[kind].delay, links.condition(kind).rated));
+        terms.next().is_none_or(|first| terms.all(|other| other == first))
+    };
+    !topology_kind.starts_with("dragonfly") && is_uniform(Tier::Local) && is_uniform(Tier::Global)
 }
 
 /// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.

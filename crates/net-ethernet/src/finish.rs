@@ -58,6 +58,9 @@ fn finish_switch(lp: LpId, switch: &Switch, end: Time, network: &Network, output
             continue;
         }
         let ([_, to], link) = (node(port.peer.lp(), network), &network.links[port.link]);
+        if port.paused != 0 {
+            output.statistics.hold_queue([counters.queue_since, end], port.waiting, network);
+        }
         let measured = measure((Node::Router(router), number), port, network, output);
         let row = [
             network.placement.names.number(router).into(),

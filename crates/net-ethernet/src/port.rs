@@ -89,6 +89,8 @@ pub struct PortCounters {
     /// For how long any class has been paused, leaving out a pause that still lasts; and when that one began.
     paused_for: Time,
     paused_at: Time,
+    /// While it is paused at a switch: up to when the time series has its queue.
+    pub queue_since: Time,
 }
 
 /// What is left to chance at a port.
@@ -396,7 +398,7 @@ impl Port {
     ) -> Result<(), Impossible> {
         ensure!(!self.is_paused(class), "class {class} is paused twice, with no resume in between");
         if self.paused == 0 {
-            counters.paused_at = cx.now();
+            (counters.paused_at, counters.queue_since) = (cx.now(), cx.now());
         }
         self.paused |= 1 << class;
         counters.pauses += 1;

@@ -5,7 +5,7 @@ use warpsim_model::Bandwidth;
 use warpsim_net_base::ids::RouterId;
 use warpsim_net_base::link::Tier;
 use warpsim_net_design::Network;
-use warpsim_net_design::cost::{Part, PartCounts, TotalCost, rated_speed};
+use warpsim_net_design::cost::{Part, PartCounts, TotalCost};
 use warpsim_net_topology::topology::wires;
 
 #[derive(Serialize)]
@@ -72,7 +72,7 @@ fn has_all_links_at_full_rate(Network { links, circuits, .. }: &Network) -> bool
 
 fn total_cost(network @ Network { topology, placement, links, .. }: &Network) -> Option<TotalCost> {
     let prices = network.costs.as_ref()?;
-    let speeds = Vec::from_iter(links.numbers().map(|kind| rated_speed(links, kind)));
+    let speeds = Vec::from_iter(links.numbers().map(|kind| links.condition(kind).rated));
     let (mut counts, mut ends) = (PartCounts::new(), vec![0_u64; speeds.len()]);
     let mut add = |part, speed, count| *counts.entry((part, speed)).or_default() += count;
     for router in (0..topology.shape().routers).map(RouterId) {
@@ -100,7 +100,8 @@ fn total_cost(network @ Network { topology, placement, links, .. }: &Network) ->
 /// The network's cost in words, if the scenario has a `[cost]`.
 pub fn describe_cost(network: &Network) -> Option<String> {
     let TotalCost { price, watts } = total_cost(network)?;
-    Some(format!("a price of {price}, and {watts} W"))
+    let known = [price.map(|price| format!("a price of {price}")), watts.map(|watts| format!("{watts} W"))];
+    known.into_iter().flatten().reduce(|price, power| format!("{price}, and {power}"))
 }
 
 /// All of a credit router's buffers. An unused port counts as having the largest.

@@ -1,4 +1,6 @@
-//! Warnings about faults that tested nothing: `fault_after_end`, and `bug_never_struck`.
+//! Warnings about faults that tested nothing: `fault_after_end`, `fault_not_measured` and `bug_never_struck`.
+
+use std::ops::{Range, RangeInclusive};
 
 use warpsim_model::{Time, Warning};
 use warpsim_net_base::rounding::roughly;
@@ -15,6 +17,30 @@ pub fn warning(end: Time, network: &Network) -> Option<Warning> {
              Make `faults.{number}.at` earlier, or the traffic longer.",
             roughly(end.0 as f64),
             others(late.count()),
+        ),
+    })
+}
+
+/// Links that failed outside the measuring window, while there was `traffic`. Circuits repeat, so one change of those will do.
+pub fn unmeasured(traffic: RangeInclusive<Time>, network: &Network) -> Option<Warning> {
+    let window = network.recording.window;
+    let starts = |(.., outages): (_, _, &[Range<Time>])| Vec::from_iter(outages.iter().map(|it| it.start));
+    let is_felt = |time: &Time| *time > Time::ZERO && traffic.contains(time);
+    let mut circuits = Vec::from_iter(network.circuits.darkness().flat_map(starts).filter(is_felt));
+    if circuits.iter().any(|&time| window.contains(time)) {
+        circuits.clear();
+    }
+    let failures = network.faults.outages().flat_map(starts).filter(is_felt);
+    let first = failures.chain(circuits).filter(|&time| !window.contains(time)).min()?;
+    let side = match window.to().filter(|&to| to <= first) {
+        Some(to) => format!("after the measuring window closes at {to}"),
+        None => format!("before the measuring window opens at {}", window.from()),
+    };
+    Some(Warning {
+        code: "fault_not_measured",
+        text: format!(
+            "A link goes down at {first}, {side}, so latencies and rates leave out the messages that it caught. \
+             To take them in, set `output.measure = {{}}`."
         ),
     })
 }

@@ -15,6 +15,7 @@ pub mod losses;
 pub mod means;
 pub mod observation;
 pub mod occupancy;
+mod open_end;
 pub mod overload;
 pub mod readings;
 pub mod records;

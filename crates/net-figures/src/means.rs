@@ -1,6 +1,6 @@
 //! The columns that are means over the measuring window: a link's utilisation, and the bytes in a buffer.
 //!
-//! A window with no `to` ends at the last delivery, which no single router or endpoint knows. Their rows then
+//! A window with no `to` has an end that no single router or endpoint knows. Their rows then
 //! hold a sum over time, and are divided by the window's length as they are published.
 
 use warpsim_model::{Bandwidth, Cell, Output, Table, TableId, Time};
@@ -25,13 +25,13 @@ pub fn of_area<S>(area: f64, network: &Network, output: &Output<S>) -> Option<f6
     (length > Time::ZERO).then(|| area / length.0 as f64)
 }
 
-/// With no `to`, acknowledgements and lost packets that follow the last delivery are counted too. So it matters
-/// that a share is capped.
-pub fn publish<S>(tables: &[Table], last_delivery: Time, network: &Network, output: &mut Output<S>) {
+/// With no `to`, the last acknowledgements are counted although they follow the window's `end`. So it matters that a
+/// share is capped.
+pub fn publish<S>(tables: &[Table], end: Time, network: &Network, output: &mut Output<S>) {
     if length(network, output).is_some() {
         return;
     }
-    let length = network.recording.window.length(last_delivery).0 as f64;
+    let length = network.recording.window.length(end).0 as f64;
     for (id, table) in tables.iter().enumerate() {
         for (position, column) in table.columns.iter().enumerate() {
             match column.name {

@@ -78,6 +78,11 @@ pub enum Observation {
         time: Time,
         bytes: u32,
     },
+    /// A paused output has had this queue between two times.
+    QueueHeld {
+        times: [Time; 2],
+        bytes: u32,
+    },
     Completed(Message),
     /// In an Ethernet fabric, the sender of a message that was completed has seen it `acknowledged`, or has given it up
     /// if that is [`Time::MAX`].
@@ -109,6 +114,7 @@ pub enum Observation {
     },
     /// A link has lost a reduction's packet, which is sent again unless that was its final try.
     ReductionLoss {
+        time: Time,
         is_final: bool,
     },
     /// What a job's rank has been doing.

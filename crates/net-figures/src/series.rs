@@ -4,6 +4,8 @@ use warpsim_model::{Max, Sum, statistics};
 
 /// The position of its table.
 pub const TABLE: usize = 2;
+/// Intervals in which nothing happened get a row too, unless there would be more rows than this.
+pub(crate) const MOST_SAMPLES: u64 = 100_000;
 
 statistics! {
     /// The data packets of one interval.

@@ -10,24 +10,25 @@ use warpsim_net_base::scenario::keys::Keys;
 use warpsim_net_design::Network;
 use warpsim_net_design::expectations::{ExpectKeys, Expectation, Missing, judge_all};
 use warpsim_net_design::recording::window::{Choice, Window};
-use warpsim_net_workload::traffic::Conclusion;
+use warpsim_net_workload::traffic::{Conclusion, open_lists};
 
 use crate::inventory::{Inventory, describe_cost};
 use crate::series::Sample;
 use crate::totals::{Messages, Tally, Totals};
 use crate::warnings::{self, Ending};
-use crate::{arrival, means, tables};
+use crate::{arrival, means, open_end, tables};
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     output.statistics.audit.check(network);
     output.statistics.awaited.check();
-    means::publish(&tables::tables(network), output.statistics.last_delivery, network, output);
+    let open_end = open_end::find(&output.statistics, network);
+    means::publish(&tables::tables(network), open_end, network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);
     tables::record_outages(end, network, output);
     tables::record_names(network, output);
     let stopped_at = output.stopped_at();
-    let findings = Findings::new(&mut output.statistics, stopped_at, network);
+    let findings = Findings::new(&mut output.statistics, open_end, stopped_at, network);
     let (mut json, mut lines) = (findings.json(network), findings.lines(network));
     lines.extend(describe_cost(network).map(|cost| format!("cost             {cost}")));
     let verdicts =
@@ -44,9 +45,10 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
 
 /// The result of a run in which nothing happens, which has all the figures.
 pub fn blank(network: &Network) -> Value {
-    let mut blank = Findings::new(&mut Tally::default().total(), None, network).json(network);
+    let mut blank = Findings::new(&mut Tally::default().total(), Time::ZERO, None, network).json(network);
     // Any other figure that may be null is a number.
     blank["deadlock_free"] = true.into();
+    open_lists(&mut blank);
     blank
 }
 
@@ -70,7 +72,7 @@ struct Findings<'a> {
     packets: Sample,
     messages: Messages,
     accepted_load: f64,
-    mean_hops: f64,
+    mean_hops: Option<f64>,
     /// The buffers of a deadlock, if there is one.
     cycle: Vec<String>,
     /// What each entry's pattern has to add.
@@ -78,7 +80,7 @@ struct Findings<'a> {
 }
 
 impl<'a> Findings<'a> {
-    fn new(totals: &'a mut Totals, stopped_at: Option<Time>, network: &Network) -> Self {
+    fn new(totals: &'a mut Totals, open_end: Time, stopped_at: Option<Time>, network: &Network) -> Self {
         for entry in (0..).map(EntryId).take(network.traffic.len()) {
             totals.entries.entry(entry).or_default();
         }
@@ -100,14 +102,11 @@ impl<'a> Findings<'a> {
             None => Ending::Deadlocked,
         };
         Self {
-            accepted_load: arrival::load(
-                totals.accepted(),
-                totals.capacity,
-                window.length(totals.last_delivery),
-            ),
-            mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
+            accepted_load: arrival::load(totals.accepted(), totals.capacity, window.length(open_end)),
+            mean_hops: (totals.measured_packets > 0)
+                .then(|| totals.hops as f64 / totals.measured_packets as f64),
             patterns,
-            edges: [window.from(), window.to().unwrap_or(totals.last_delivery)]
+            edges: [window.from(), window.to().unwrap_or(open_end)]
                 .map(|edge| edge.min(stopped_at.unwrap_or(Time::MAX))),
             cycle,
             totals,
@@ -240,7 +239,10 @@ impl<'a> Findings<'a> {
                 "packets          {delivered} of {sent} delivered, {dropped} dropped, {retransmitted} retransmitted"
             ),
             format!("accepted load    {accepted_load:.3}"),
-            format!("mean path        {mean_hops:.2} routers"),
+            format!(
+                "mean path        {}",
+                mean_hops.map_or("none".into(), |hops| format!("{hops:.2} routers"))
+            ),
             format!("packet latency   {}", spread(&totals.packet_latency)),
         ];
         if network.ethernet.is_some() {
@@ -272,6 +274,9 @@ impl<'a> Findings<'a> {
         }
         let [from, to] = self.edges;
         lines.extend(match network.recording.choice {
+            _ if window.to().is_none() && to > totals.last_delivery => Some(format!(
+                "measured         from {from} to {to}, since senders went on after the last delivery"
+            )),
             Choice::Steady if window.to().is_none() => {
                 Some("measured         the whole run, since it has no stream with a steady load".to_owned())
             }

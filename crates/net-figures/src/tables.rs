@@ -11,7 +11,7 @@ use crate::arrival;
 use crate::occupancy::SIDES;
 use crate::readings::Quantity;
 use crate::records::{NODES, record_of};
-use crate::series::Sample;
+use crate::series::{MOST_SAMPLES, Sample};
 use crate::totals::Totals;
 
 pub const LINKS: TableId = TableId(0);
@@ -21,9 +21,7 @@ const LATENCY: TableId = TableId(3);
 const OUTAGES: TableId = TableId(4);
 const MEASURED: &[&str] = &["packet", "message"];
 
-/// Intervals in which nothing happened get a row too, unless there would be more rows than this.
-const MOST_SAMPLES: u64 = 100_000;
-/// Even then, so many get one that lie wholly within a packet's arrival.
+/// Even beyond [`MOST_SAMPLES`], so many intervals get a row that lie wholly within a packet's arrival.
 const MOST_SAMPLES_WITHIN_PACKETS: u64 = 1_000_000;
 
 pub fn tables(network: &Network) -> Vec<Table> {

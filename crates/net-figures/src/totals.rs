@@ -26,11 +26,15 @@ statistics! {
         pub(crate) series: SeriesTable<SampleTally, { series::TABLE }>,
         /// Of the drops in that, those of packets that are booked for a later turn on their link.
         pub(crate) booked_drops: Upcoming,
-        /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
+        /// Of a packet, even if its message fails.
         pub(crate) last_delivery: Max<Time>,
         /// When the last bit of any kind left any port.
         pub last_sending: Max<Time>,
+        /// The packets that were delivered in the measuring window, and the routers on their paths.
+        pub(crate) measured_packets: Sum,
         pub(crate) hops: Sum,
+        /// The times at which data packets were dropped, or sent again.
+        pub(crate) setbacks: Distribution,
         /// The data that has [arrived](Arrival) in the measuring window: as the bytes of packets that were
         /// far from any edge of it or of an interval, and as the amounts of the others.
         accepted_whole: Sum,
@@ -130,6 +134,19 @@ impl Tally {
         self.series.containing(time, network.recording.sample_every)
     }
 
+    /// Notes a queue in each interval that it has lasted into.
+    #[inline(never)]
+    pub fn hold_queue(&mut self, [from, to]: [Time; 2], bytes: u32, network: &Network) {
+        let every = network.recording.sample_every;
+        for nth in (from.0 / every.0..=to.0 / every.0).take(if bytes > 0 {
+            series::MOST_SAMPLES as usize
+        } else {
+            0
+        }) {
+            self.sample(every * nth, network).longest_queue.record(bytes);
+        }
+    }
+
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
         let Delivery { latency, payload, leg, measured, .. } = delivery;
@@ -158,7 +175,10 @@ impl Tally {
             packets * u64::from(network.transport.wire_bytes(payload)) - deliveries.unused,
         );
         self.last_delivery.record(time);
-        self.hops += hops;
+        if window.from() <= time && time <= window.end() {
+            self.measured_packets += packets;
+            self.hops += hops;
+        }
         let (start, sample) = self.series.start_and_containing(time, network.recording.sample_every);
         sample.delivered += packets;
         sample.payload += packets * u64::from(payload) - deliveries.unused;
@@ -211,7 +231,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
     match observation {
         Observation::Created(entry) => totals.entries.at(entry).sent += 1,
         Observation::Sent { time, retry: false } => totals.sample(time, network).sent += 1,
-        Observation::Sent { time, retry: true } => totals.sample(time, network).retransmitted += 1,
+        Observation::Sent { time, retry: true } => {
+            totals.sample(time, network).retransmitted += 1;
+            totals.setbacks.record(time.0);
+        }
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
         Observation::Latency(latency) => totals.packet_latency.record(latency.0),
@@ -220,7 +243,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             of.packets.into(),
             of.latency_sum.into(),
         ),
-        Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::Dropped(time) => {
+            totals.sample(time, network).dropped += 1;
+            totals.setbacks.record(time.0);
+        }
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
         Observation::Lost { .. }
@@ -238,6 +264,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,
         Observation::Paused(time) => totals.sample(time, network).pauses += 1,
         Observation::Queued { time, bytes } => totals.sample(time, network).longest_queue.record(bytes),
+        Observation::QueueHeld { times, bytes } => totals.hold_queue(times, bytes, network),
         Observation::Closed { message, acknowledged } => {
             records::record_message(&message, acknowledged, network, output)
         }
@@ -280,7 +307,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 totals.backlogs.at((entry, Some(distribution))).add(age, 1, until - since);
             }
         }
-        Observation::ReductionLoss { is_final } => totals.reduction_losses[usize::from(is_final)] += 1,
+        Observation::ReductionLoss { time, is_final } => {
+            totals.reduction_losses[usize::from(is_final)] += 1;
+            totals.setbacks.record(time.0);
+        }
         Observation::Forwarded => totals.forwarded_messages += 1,
         Observation::ScaledUp { time, size } => {
             totals.scale_up_messages += 1;

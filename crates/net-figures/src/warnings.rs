@@ -65,6 +65,8 @@ pub fn all(
             warnings.extend(text.map(|text| Warning { code: "saturated", text }));
         }
     }
+    let since_first = totals.entries.values().map(|entry| entry.since_first).max().unwrap_or_default();
+    warnings.extend(late_faults::unmeasured(Time::MAX - since_first..=end, network));
     warnings.extend(late_faults::missed_bugs(end, network));
     warnings.extend(late_faults::warning(end, network));
     warnings

@@ -1,8 +1,8 @@
 //! One of the shortest paths between two endpoints.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use warpsim_model::Time;
+use warpsim_model::{Bandwidth, Time};
 
 use crate::ids::{EndpointId, RouterId};
 use crate::layout::placement::Placement;
@@ -48,6 +48,39 @@ pub fn links_onward(
     }
     path.push(last);
     Some(path)
+}
+
+/// The least `time` of any shortest path between two endpoints.
+///
+/// It goes a hop at a time. Of the ways to a router, it keeps the quickest for each bandwidth that their slowest link may have.
+pub fn least_time(
+    [from, to]: [EndpointId; 2],
+    (topology, placement, links): (&dyn Topology, &Placement, &Links),
+    time: impl Fn(&[LinkKind]) -> Time,
+) -> Option<Time> {
+    let (first, goal) = (placement.attachment(from, 0, topology).2, placement.home(to).0);
+    let mut ways = BTreeMap::<(RouterId, Bandwidth), (Time, Vec<LinkKind>)>::new();
+    ways.insert((placement.home(from).0, links.full_rate(first)), (Time::ZERO, vec![first]));
+    let mut least = None;
+    while !ways.is_empty() {
+        for ((at, slowest), (_, mut path)) in std::mem::take(&mut ways) {
+            if at == goal || path.len() == MOST_TABLES - 1 {
+                let whole = links_onward(path, at, to, topology, placement).map(|path| time(&path));
+                least = least.into_iter().chain(whole).min();
+                continue;
+            }
+            let ports = topology.next_hops(Trip { at, to: goal, salt: 0 });
+            for wire in ports.iter().filter_map(|port| topology.wire(at, port)) {
+                path.push(wire.link);
+                let (key, so_far) = ((wire.router, slowest.min(links.full_rate(wire.link))), time(&path));
+                if ways.get(&key).is_none_or(|&(known, _)| so_far < known) {
+                    ways.insert(key, (so_far, path.clone()));
+                }
+                path.pop();
+            }
+        }
+    }
+    least
 }
 
 /// The time in a path's links, and in the routers between them.

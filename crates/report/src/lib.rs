@@ -15,6 +15,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 mod inventory;
+mod meanings;
 mod network;
 mod packing;
 mod page;
@@ -31,6 +32,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use warpsim_files as fs;
 
+pub use crate::meanings::reconcile;
 use crate::packing::Dictionary;
 pub use crate::perfetto::Trace;
 pub use crate::run::{Record, Snapshot, TakeSnapshot};

@@ -7,7 +7,7 @@ use miette::miette;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use warpsim_command::figures;
-use warpsim_report::Record;
+use warpsim_report::{Record, reconcile};
 
 use crate::console;
 use crate::failure::Failure;
@@ -55,13 +55,13 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
     let folders = [old.clone(), new.clone()];
     Subjects::open(&folders)?;
     let read = |folder: &PathBuf| Record::read(folder).map_err(|error| Failure::BadInput(miette!("{error}")));
-    let records = [read(old)?, read(new)?];
+    let mut records = [read(old)?, read(new)?];
+    let mut notes = reconcile(records.each_mut().map(|record| &mut record.result));
     let are_estimates = records.each_ref().map(|record| record.result["fidelity"] == "flow");
     let keys = differences(
         records.each_ref().map(|record| json!(record.settings).as_object().cloned().unwrap_or_default()),
     );
     let mut changed = differences(records.each_ref().map(|record| figures_of(&record.result)));
-    let mut notes = Vec::new();
     for ((folder, record), is_estimate) in folders.iter().zip(&records).zip(are_estimates) {
         notes.extend(is_estimate.then(|| format!("{} is a flow estimate.", folder.display())));
         notes.extend(

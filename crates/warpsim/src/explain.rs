@@ -42,7 +42,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3)]
     slowest: usize,
 
-    /// Replay only from the latest checkpoint up to this virtual time, and leave out the messages before that
+    /// Explain only the messages that began to leave after the latest checkpoint up to this virtual time
     #[arg(long, value_name = "TIME")]
     since: Option<Time>,
 
@@ -119,11 +119,16 @@ fn explain_delay(
     progress: OnProgress,
 ) -> Result<Answer, Failure> {
     let network = Network::of_model(simulation).ok_or_else(not_a_network)?;
-    let checkpoint = arguments.since.map(|since| {
-        traced_replay::latest_checkpoint(&arguments.folder, arguments.store.as_deref(), job, since)
-    });
-    let findings =
-        traced_replay::find_causes(network, result, checkpoint.transpose()?, arguments.slowest, progress);
+    let stretch = arguments
+        .since
+        .map(|since| traced_replay::stretch_since(&arguments.folder, arguments.store.as_deref(), job, since));
+    let findings = traced_replay::find_causes(
+        network,
+        result,
+        stretch.transpose()?.unwrap_or_default(),
+        arguments.slowest,
+        progress,
+    );
     let findings = findings.ok_or_else(diverged)?;
     let trace = Some(directory::pretty(&findings.trace()));
     let preface = if result["network"]["deadlocked"] == true { DEADLOCKED } else { "" };

@@ -140,7 +140,7 @@ impl Network {
                 Verdict::Cycle(cycle.into_iter().map(|buffer| self.name_in_cycle(buffer)).collect())
             }
             Err(Finding::Cycle(_)) => Verdict::Unknown(OWN_RULE),
-            Err(Finding::TooLarge) if has_classes => Verdict::Free(HAS_CLASSES),
+            Err(Finding::TooLarge) if has_classes || self.is_plainly_free() => Verdict::Free(HAS_CLASSES),
             Err(Finding::TooLarge) => Verdict::Unknown(TOO_LARGE),
         }
     }

@@ -64,6 +64,11 @@ impl Chassis {
         Ok(self.hold(message, ready, network, cx)?.then_some(first..self.next_sequence))
     }
 
+    /// How many of its own messages the NIC has yet to get.
+    pub fn own_held(&self) -> u64 {
+        self.held.iter().filter(|(_, message)| message.origin == 0).count() as u64
+    }
+
     /// Has the host do its work on a message, and returns when that is ready to go.
     pub fn work_on(&mut self, (work, handshake): (Time, Time), now: Time) -> Time {
         self.working_until = self.working_until.max(now) + work;

@@ -263,7 +263,7 @@ impl HostState {
     pub fn messages_sent(&self, by_nic: u64) -> u64 {
         let Some(chassis) = &self.chassis else { return by_nic };
         let reducing = chassis.aggregator.as_ref().map_or(0, |it| it.members().len() as u64);
-        by_nic + chassis.messages_sent + reducing - chassis.messages_forwarded
+        by_nic + chassis.messages_sent + chassis.own_held() + reducing - chassis.messages_forwarded
     }
 
     pub fn aggregator(&mut self) -> &mut Option<Box<Aggregator>> {

@@ -178,9 +178,9 @@ impl<D: Lender> Outlet<'_, '_, D> {
             let timeout =
                 wait + network.forest[piece.tree].timeout.unwrap_or(transport.rto(piece.retries.into()));
             cx.schedule(timeout, Event::Reduction(Signal::Resend(Piece { retries, ..piece })));
-            cx.observe(Observation::ReductionLoss { is_final: false });
+            cx.observe(Observation::ReductionLoss { time: cx.now(), is_final: false });
         } else {
-            cx.observe(Observation::ReductionLoss { is_final: true });
+            cx.observe(Observation::ReductionLoss { time: cx.now(), is_final: true });
         }
     }
 }

@@ -17,6 +17,7 @@ use warpsim_net_design::wire::frame::{Frame, Kind};
 
 use super::control::is_turn_of_data;
 use super::queues::{Queue, Totals};
+use super::records::SHORT_QUEUE;
 use crate::port::{Draw, Port};
 use crate::slices::foresight::Onward;
 
@@ -249,6 +250,9 @@ impl<'a> Gauge<'a> {
     #[inline(never)]
     fn marks(&mut self, port: &mut Port, data: (Track, usize), start: Time, gone: u32) -> bool {
         self.follow(port, data, start, gone);
+        if self.come - gone > SHORT_QUEUE * self.terms.full.bytes {
+            self.note(self.come - gone, start);
+        }
         let Terms { limits, network, .. } = self.terms;
         let is_marked = limits.marking.marks(self.come - gone, || port.random(Draw::Mark, start.0, network));
         self.marked += u32::from(is_marked);
@@ -263,13 +267,19 @@ impl<'a> Gauge<'a> {
         while let Some((time, _, header)) = data.get(seen).filter(|&(time, ..)| time < before) {
             (seen, come) = (seen + 1, come + Frame::read(0, header).payload() + self.terms.header);
             port.peak_queue = port.peak_queue.max(come - gone);
-            if come - gone > self.longest {
-                cold_path();
-                let peak = &mut self.peaks[usize::from(time > self.interval)];
-                *peak = (come - gone).max(*peak);
-                self.longest = if self.terms.through <= self.interval { come - gone } else { 0 };
-            }
+            self.note(come - gone, time);
         }
         (self.seen, self.come) = (seen, come);
+    }
+
+    /// Notes that so many `bytes` wait at some `time`.
+    #[inline(always)]
+    fn note(&mut self, bytes: u32, time: Time) {
+        if bytes > self.longest {
+            cold_path();
+            let peak = &mut self.peaks[usize::from(time > self.interval)];
+            *peak = bytes.max(*peak);
+            self.longest = if self.terms.through <= self.interval { bytes } else { 0 };
+        }
     }
 }

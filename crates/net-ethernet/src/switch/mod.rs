@@ -162,6 +162,7 @@ impl Switch {
             }
             Event::Signal(Signal::Resume { port: output, class }) => {
                 let port = &mut self.ports[output.index()];
+                self.records.report_paused((output, port), cx);
                 port.resume(class, self.records.counters_mut(output), cx.now())?;
                 if port.free_at <= cx.now() {
                     self.depart(output, network, cx);

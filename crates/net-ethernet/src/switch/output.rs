@@ -16,7 +16,7 @@ use zerocopy::FromZeros;
 use super::Switch;
 use super::control::ControlQueues;
 use super::queues::{Queue, Totals};
-use super::records::Records;
+use super::records::{Records, SHORT_QUEUE};
 use crate::model::Context;
 use crate::port::{Draw, Port, report_loss};
 
@@ -115,6 +115,7 @@ impl Output<'_> {
         // Control packets count against their weight only while data waits.
         port.control_run = select_unpredictable(port.waiting > 0, port.control_run, 0);
         port.backlogged |= 1 << class;
+        self.records.report_paused((self.id, port), cx);
         port.waiting += bytes;
         let waiting = port.waiting;
         port.peak_queue = port.peak_queue.max(waiting);
@@ -197,6 +198,10 @@ impl Output<'_> {
         let queue = &mut self.queues[usize::from(class)];
         let (queued, frame) = (queue.bytes(), queue.first_mut());
         let (input, bytes) = (frame.input, self.usual.data_bytes::<false>(frame, network.transport.header));
+        self.records.report_paused((self.id, port), cx);
+        if port.waiting > SHORT_QUEUE * self.usual.full.bytes {
+            self.records.report_queue(port.waiting, network, cx);
+        }
         port.waiting -= bytes;
         port.backlogged ^= u8::from(queued == bytes) << class;
         if self.limits.marking.marks(queued, || port.random(Draw::Mark, start.0, network)) {

@@ -8,7 +8,11 @@ use warpsim_net_design::wire::frame::Frame;
 use warpsim_net_figures::observation::Observation;
 
 use crate::model::Context;
-use crate::port::PortCounters;
+use crate::port::{Port, PortCounters};
+
+/// A queue of more than so many full packets counts in the time series as it drains. A shorter one counts only as it grows,
+/// which spares [downlinks](super::downlinks) the work.
+pub const SHORT_QUEUE: u32 = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Records {
@@ -42,6 +46,16 @@ impl Records {
         let (lower, others) = self.sent[port.index()].split_at_mut(class.into());
         others[0] = others[0].wrapping_add(bytes);
         lower.iter().copied().fold(0, u32::wrapping_add)
+    }
+
+    /// Tells the time series what has waited at an output up to now, if that is paused. Call it before its queue changes.
+    #[inline(always)]
+    pub fn report_paused(&mut self, (id, port): (PortId, &Port), cx: &mut Context) {
+        if port.paused != 0 {
+            std::hint::cold_path();
+            let from = std::mem::replace(&mut self.counters_mut(id).queue_since, cx.now());
+            cx.observe(Observation::QueueHeld { times: [from, cx.now()], bytes: port.waiting });
+        }
     }
 
     /// The last time of the interval that holds this `time`.

@@ -176,6 +176,6 @@ impl Topology for Grid {
     }
 
     fn bisections(&self) -> Vec<(u64, Tier)> {
-        self.lattice.bisections(self.shape.routers, |axis| 1 + u64::from(self.is_ring(axis)))
+        self.lattice.bisections(|axis| 1 + u64::from(self.is_ring(axis)))
     }
 }

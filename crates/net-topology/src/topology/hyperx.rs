@@ -104,6 +104,6 @@ impl Topology for HyperX {
     }
 
     fn bisections(&self) -> Vec<(u64, Tier)> {
-        self.lattice.bisections(self.shape.routers, |axis| links_between_halves(axis.length.get()))
+        self.lattice.bisections(|axis| links_between_halves(axis.length.get()))
     }
 }

@@ -123,12 +123,12 @@ impl Lattice {
         Ok((Self { axes, link: blueprint.link_if(routers > 1, Tier::Local)?, first_dimensions }, shape))
     }
 
-    /// The links that a plane across the middle of each axis cuts, if it cuts `in_row(axis)` in each row.
-    pub fn bisections(&self, routers: u32, in_row: impl Fn(&Axis) -> u64) -> Vec<(u64, Tier)> {
-        self.axes
-            .iter()
-            .map(|axis| (u64::from(routers / axis.length.get()) * in_row(axis), Tier::Local))
-            .collect()
+    /// The narrowest cut into halves, if parting a row in its middle cuts `in_row(axis)` links.
+    pub fn bisections(&self, in_row: impl Fn(&Axis) -> u64) -> Vec<(u64, Tier)> {
+        let axes = self.axes.iter().filter(|axis| axis.length.get() > 1);
+        let mut rows = Vec::from_iter(axes.map(|axis| (u64::from(axis.length.get()), in_row(axis))));
+        rows.sort_unstable();
+        vec![(narrowest_cut(&rows), Tier::Local)]
     }
 
     /// The axis that a port belongs to, and the router's coordinate on it.
@@ -179,4 +179,18 @@ impl Axis {
     pub fn moved(&self, router: u32, here: u32, there: u32) -> u32 {
         router - here * self.stride + there * self.stride
     }
+}
+
+/// For axes with these lengths and links in the middle of a row, in sorted order. A cut across an axis of odd length leaves its
+/// middle plane over, which must be halved in turn.
+fn narrowest_cut(axes: &[(u64, u64)]) -> u64 {
+    let routers: u64 = axes.iter().map(|&(length, _)| length).product();
+    let distinct = (0..axes.len()).filter(|&nth| nth == 0 || axes[nth] != axes[nth - 1]);
+    let across = |nth: usize| {
+        let (length, in_row) = axes[nth];
+        let in_middle =
+            if length % 2 == 1 { narrowest_cut(&[&axes[..nth], &axes[nth + 1..]].concat()) } else { 0 };
+        routers / length * in_row + in_middle
+    };
+    distinct.map(across).min().unwrap_or(0)
 }

@@ -33,7 +33,10 @@ impl Flaw {
 
     fn apply(self, kind: LinkKind, links: &mut Links) -> Result<LinkKind, Invalid> {
         let bit_error_rate = self.bit_error_rate.unwrap_or(links.given.bit_error_rate);
-        links.flawed(kind, Condition { share: self.factor.unwrap_or(1.0), bit_error_rate })
+        links.flawed(
+            kind,
+            Condition { share: self.factor.unwrap_or(1.0), bit_error_rate, ..links.condition(kind) },
+        )
     }
 }
 

@@ -5,6 +5,7 @@
 //! just [`Destinations`], and is listed as a [`Stream`] of those.
 
 mod batches;
+mod blank;
 mod blueprint;
 #[doc(hidden)]
 pub mod collectives;
@@ -36,6 +37,8 @@ mod volume;
 mod workload;
 mod zipf;
 
+#[doc(hidden)]
+pub use self::blank::open_lists;
 pub use self::blueprint::Blueprint;
 #[doc(hidden)]
 pub use self::blueprint::{Fabric, Scope};

@@ -13,10 +13,24 @@ statistics! {
         pub distributions: Keyed<u8, Distribution>,
         /// The distinct values that were seen.
         pub sets: Keyed<u8, Set<u32>>,
-        /// For each kind of collective in a job: its counts and sums, and the longest that a rank took on average.
+        /// For each kind of collective in a job: its counts and sums, and its times in each group of ranks.
         #[doc(hidden)]
         pub collectives: Keyed<u64, Sum>,
         #[doc(hidden)]
-        pub collective_times: Keyed<u64, Max<u64>>,
+        pub collective_spans: Keyed<(u64, [u32; 2]), SpanTally>,
+    }
+}
+
+statistics! {
+    /// When the ranks of one group were in their collectives of one kind. Starts are complements, so the earliest is kept.
+    #[doc(hidden)]
+    pub struct SpanTally => Spans {
+        pub(crate) count: Max<u64>,
+        /// Of the ranks' own means.
+        pub(crate) longest_wait: Max<u64>,
+        pub(crate) mean_start: Max<u64>,
+        pub(crate) mean_end: Max<u64>,
+        pub(crate) first_start: Max<u64>,
+        pub(crate) last_end: Max<u64>,
     }
 }

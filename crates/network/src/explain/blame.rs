@@ -17,6 +17,8 @@ pub struct Account {
     pub delay: u128,
     pub messages: u64,
     pub undelivered: u64,
+    /// Whether it was the last to lose a packet of a message that never arrived.
+    pub is_fatal: bool,
     /// The packets that it dropped or trimmed.
     pub lost: u64,
     /// The other links at which packets waited because of it.
@@ -36,6 +38,8 @@ pub enum Charge {
     Loss((EntryId, u32), Time),
     /// Its share of a message's delay.
     Message { delay: Time, arrived: bool },
+    /// It was the last to lose a packet of a message that never arrived.
+    Fatal,
 }
 
 /// A stretch of time in which a link was in trouble.
@@ -53,6 +57,7 @@ impl Account {
     pub fn charge(&mut self, charge: Charge) {
         match charge {
             Charge::Victim(link) => _ = self.victims.insert(link),
+            Charge::Fatal => self.is_fatal = true,
             Charge::Loss(packet, time) => self.note_loss(packet, time),
             Charge::Message { delay, arrived } => {
                 self.delay += u128::from(delay.0);
@@ -105,6 +110,7 @@ pub struct Evidence {
     /// When each root first lost one.
     losses: Vec<(Root, Time)>,
     pub lost: u64,
+    pub last_loss: Option<(Time, Root)>,
     /// Whether any has met more than the others of the same message.
     is_hindered: bool,
 }
@@ -119,6 +125,7 @@ impl Evidence {
 
     pub fn note_loss(&mut self, root: Root, time: Time) {
         self.lost += 1;
+        self.last_loss = self.last_loss.max(Some((time, root)));
         self.is_hindered = true;
         if self.losses.iter().all(|&(known, _)| known != root) {
             self.losses.push((root, time));

@@ -23,7 +23,7 @@ const NEGLIGIBLE: u128 = 100;
 pub struct Findings {
     /// Messages that began to leave before this time are left out.
     pub(super) since_ps: u64,
-    /// The worst first.
+    /// Those that lost messages for good come first, and otherwise the worst.
     pub(super) causes: Vec<Cause>,
     /// The messages that began to leave and never arrived whole.
     pub(super) undelivered: usize,
@@ -126,19 +126,27 @@ pub struct Culprit {
 }
 
 impl Tracer<'_> {
-    /// Sums up a run whose last event was at `end`, and that it has watched all LPs of `since` some time.
-    pub fn finish(mut self, since: Time, end: Time) -> Findings {
+    /// Sums up a run whose last event was at `end`, and that it has watched all LPs of.
+    pub fn finish(mut self, end: Time) -> Findings {
         let undelivered = self.close(end);
-        let delays = self.accounts.iter().map(|(&root, account)| (Reverse(account.delay), root));
-        let mut ranking = Vec::from_iter(delays.filter(|&(Reverse(delay), _)| delay > 0));
+        // A run can end as soon as a message is lost, so the delay that is charged for that says little.
+        let delays = self.accounts.iter().map(|(&root, it)| (Reverse((it.is_fatal, it.delay)), root));
+        let mut ranking = Vec::from_iter(delays.filter(|&(Reverse((_, delay)), _)| delay > 0));
         ranking.sort_unstable();
-        let all = ranking.iter().map(|(delay, _)| delay.0 as f64).sum();
-        let worst =
-            ranking.iter().take(MOST_CAUSES).filter(|(delay, _)| delay.0 >= ranking[0].0.0 / NEGLIGIBLE);
+        let delays = ranking.iter().map(|&(Reverse((_, delay)), _)| delay);
+        let (all, most) = (delays.clone().map(|delay| delay as f64).sum(), delays.max().unwrap_or(0));
+        let matters = |(Reverse((is_fatal, delay)), _): &&(Reverse<(bool, u128)>, _)| {
+            *is_fatal || *delay >= most / NEGLIGIBLE
+        };
         let slowest = self.slowest.iter();
         Findings {
-            since_ps: since.0,
-            causes: worst.map(|&(_, root)| self.cause(root, all)).collect(),
+            since_ps: self.since.0,
+            causes: ranking
+                .iter()
+                .filter(matters)
+                .take(MOST_CAUSES)
+                .map(|&(_, root)| self.cause(root, all))
+                .collect(),
             undelivered,
             slowest: slowest.map(|(&(latency, (from, _)), it)| self.message(from, latency.0, it)).collect(),
         }
@@ -175,7 +183,7 @@ impl Tracer<'_> {
 
     /// The largest first.
     fn shares(&self, root: Root) -> Vec<Share> {
-        let mut bytes = self.accounts[&root].worst.bytes.clone();
+        let mut bytes = self.accounts.get(&root).map(|it| it.worst.bytes.clone()).unwrap_or_default();
         bytes.sort_unstable_by_key(|&(entry, bytes)| (Reverse(bytes), entry));
         let all: f64 = bytes.iter().map(|&(_, bytes)| bytes as f64).sum();
         let share = |(entry, bytes)| (entry, self.network.label(entry), bytes as f64 / all);
@@ -225,7 +233,7 @@ impl Tracer<'_> {
         Culprit { link: self.link(root.link), reason: self.reason(root), traffic, name }
     }
 
-    fn message(&self, source: EndpointId, latency: Time, journey: &Journey) -> Message {
+    fn message(&self, sender: EndpointId, latency: Time, journey: &Journey) -> Message {
         let manifest = journey.manifest;
         let hops = journey.hops.iter().enumerate().map(|(number, hop)| {
             // A reduction's packet may have left another rank before this one joined.
@@ -241,7 +249,7 @@ impl Tracer<'_> {
             Hop { link: self.link(hop.link), ready_ps: ready.0, wait_ps, retransmit_wait_ps, behind }
         });
         Message {
-            source: source.0,
+            source: manifest.source(sender).0,
             destination: journey.destination.0,
             traffic: manifest.entry.0,
             name: self.network.label(manifest.entry),

@@ -42,12 +42,14 @@ pub enum Fate {
     Lost(Root, Time),
 }
 
-/// A message that has begun to leave.
+/// A message that a NIC has announced.
 pub struct OpenMessage {
     pub manifest: Manifest,
     pub packets: u64,
     /// How many of them have been sent at least once.
     pub sent: u64,
+    /// Whether it began to leave before the time that is being explained.
+    pub is_early: bool,
     pub held: Held,
     /// When its next packet could leave, if nothing else were in the way.
     pub ready: Time,

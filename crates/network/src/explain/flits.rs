@@ -22,6 +22,7 @@ impl Tracer<'_> {
         let owner = message.map(Owner::Message);
         let mut crossing =
             Crossing { channel, ..self.links.book((here, far_end), |_, _| times, owner, network) };
+        self.is_blind |= packet.is_some() && message.is_none() && crossing.start >= self.since;
         let Some((packet, message)) = packet.zip(message) else { return };
 
         let buffer = crossing.buffer();
@@ -53,7 +54,7 @@ impl Tracer<'_> {
             self.tell(far_end.0, News::Flit((far_end.0, packet), Flit { message, buffer, ready, brake }));
         }
         if sent.is_tail
-            && let Some(mut flight) = self.take_flight(here, packet, Some(crossing.end))
+            && let Some(mut flight) = self.take_flight(here, packet, (crossing.start, Some(crossing.end)))
             && !sent.is_lost
         {
             let root = if at_source.is_some() {

@@ -80,7 +80,10 @@ impl Tracer<'_> {
         if !is_whole {
             return;
         }
-        let Some(mut trail) = self.reductions.waiting.remove(&(here, id)) else { return };
+        let Some(mut trail) = self.reductions.waiting.remove(&(here, id)) else {
+            self.is_blind |= start >= self.since;
+            return;
+        };
         let (group, link, ready) = (&network.forest[id.tree].group, crossing.link, trail.ready);
         if !gets_across {
             let root = Root { link, reason: Reason::of_loss(far_end, start, network) };
@@ -102,7 +105,7 @@ impl Tracer<'_> {
         let start = start.saturating_sub(network.links[crossing.kind].time_for(bytes - stretch)).max(ready);
         // It needs no credit, and no pause holds it, so it waits only for the link itself.
         let root = (start > ready).then(|| crossing.as_root());
-        if let Some(root) = root {
+        if let Some(root) = root.filter(|_| start >= self.since) {
             self.accounts.entry(root).or_default().note_wait((group.entry, bytes), [ready, start]);
         }
         let is_own_wait =
@@ -122,6 +125,9 @@ impl Tracer<'_> {
         let Some(OpenReduction { created, vector, evidence }) = self.reductions.open.remove(&rank) else {
             return;
         };
+        if created < self.since {
+            return;
+        }
         // No link is to blame for a rank that joins late.
         let delay =
             (now - created.max(trail.began)).saturating_sub(self.time_to_reduce(id.tree, vector, &trail));

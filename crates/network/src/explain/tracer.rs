@@ -47,6 +47,9 @@ pub struct Tracer<'a> {
     spare: Vec<Box<Flight>>,
     pub(super) slowest: BTreeMap<(Reverse<Time>, MessageId), Journey>,
     wanted: usize,
+    /// It follows earlier messages only for what they do to later ones.
+    pub(super) since: Time,
+    pub(super) is_blind: bool,
     /// What it has yet to tell the tracers of other LPs.
     pub outbox: Vec<(LpId, Note)>,
 }
@@ -72,8 +75,8 @@ pub(super) enum News {
 }
 
 impl<'a> Tracer<'a> {
-    /// It will follow so many of the `slowest` messages.
-    pub fn new(network: &'a Network, lps: Range<u32>, slowest: usize) -> Self {
+    /// It will follow so many of the `slowest` messages, among those that begin to leave `since` some time.
+    pub fn new(network: &'a Network, lps: Range<u32>, slowest: usize, since: Time) -> Self {
         Self {
             network,
             nodes: lps.clone().map(|lp| network.placement.node(LpId(lp))).collect(),
@@ -87,8 +90,15 @@ impl<'a> Tracer<'a> {
             spare: Vec::new(),
             slowest: BTreeMap::new(),
             wanted: slowest,
+            since,
+            is_blind: false,
             outbox: Vec::new(),
         }
+    }
+
+    /// Whether it has since met a packet that it knows nothing of, so that the replay should have begun earlier.
+    pub fn is_blind(&self) -> bool {
+        self.is_blind
     }
 
     /// Takes the next event, or none for the start of an LP, with what was sent and observed.
@@ -107,7 +117,16 @@ impl<'a> Tracer<'a> {
                 let (packets, evidence) =
                     (self.network.transport.packets(manifest.size), Evidence::default());
                 let (ready, held, crossings) = (manifest.created, Held::default(), HashMap::default());
-                let message = OpenMessage { manifest, packets, sent: 0, held, ready, evidence, crossings };
+                let message = OpenMessage {
+                    manifest,
+                    packets,
+                    sent: 0,
+                    is_early: false,
+                    held,
+                    ready,
+                    evidence,
+                    crossings,
+                };
                 self.open_at(source).insert(manifest.first, message);
             }
         }
@@ -173,6 +192,7 @@ impl<'a> Tracer<'a> {
                 self.spare.push(flight);
             }
             News::Blocked(link, blocker) => self.links.block(link, blocker),
+            News::Blamed(_, Charge::Loss(_, time)) if time < self.since => {}
             News::Blamed(root, charge) => self.accounts.entry(root).or_default().charge(charge),
         }
     }
@@ -228,18 +248,19 @@ impl<'a> Tracer<'a> {
     }
 
     /// Takes out the record of a packet that is `here`. At its source that begins it, unless the packet is a retry that has
-    /// outlived its message. The message's next packet is ready when this one has `left`.
+    /// outlived its message. It leaves or is dropped at `start`, and the message's next packet is ready when this one has `left`.
     pub(super) fn take_flight(
         &mut self,
         here: LpId,
         packet: Transmission,
-        left: Option<Time>,
+        (start, left): (Time, Option<Time>),
     ) -> Option<Box<Flight>> {
         if self.node(here) != Node::Endpoint(packet.source) {
             return self.flights.remove(&packet);
         }
-        let network = self.network;
+        let (network, since) = (self.network, self.since);
         let ((_, first), message) = self.message_of(packet)?;
+        message.is_early |= start < since;
         let OpenMessage { ready, manifest, held, .. } = *message;
         let number = u64::from(packet.sequence - first);
         let is_retry = number < message.sent;
@@ -269,7 +290,10 @@ impl<'a> Tracer<'a> {
         let crossing = self.links.book((here, far_end), times, owner, network);
         // Of a trimmed packet, only the switch that trims it still has the record.
         let Some(packet) = cargo.data else { return };
-        let Some(mut flight) = self.take_flight(here, packet, Some(crossing.end)) else { return };
+        let Some(mut flight) = self.take_flight(here, packet, (crossing.start, Some(crossing.end))) else {
+            self.is_blind |= !cargo.is_trimmed && crossing.start >= self.since;
+            return;
+        };
         if cargo.is_trimmed {
             return self.lose(
                 flight,
@@ -322,7 +346,7 @@ impl<'a> Tracer<'a> {
         let (&Crossing { link, start, .. }, packet) = (crossing, flight.packet);
         let (ready, message) =
             (flight.ready.min(start), Some(Owner::Message((packet.source, flight.message))));
-        match root {
+        match root.filter(|_| start >= self.since) {
             Some(root) if root.link == link => {
                 self.accounts.entry(root).or_default().note_wait((flight.load.0, bytes), [ready, start]);
             }
@@ -350,7 +374,8 @@ impl<'a> Tracer<'a> {
     #[cold]
     fn on_drop(&mut self, here: LpId, packet: Transmission, time: Time, site: DropSite) {
         let network = self.network;
-        let flight = if network.router.is_wormhole { None } else { self.take_flight(here, packet, None) };
+        let flight =
+            if network.router.is_wormhole { None } else { self.take_flight(here, packet, (time, None)) };
         let mut to = |lp, port| self.links.enter(here, (lp, port), network);
         let (link, reason) = match site {
             DropSite::Link(lp, port) => (to(lp, port), Reason::of_loss((lp, port), time, network)),
@@ -410,7 +435,8 @@ impl<'a> Tracer<'a> {
     }
 
     fn complete(&mut self, last: &Flight, destination: EndpointId, now: Time) {
-        let Some(message) = self.open_at(last.packet.source).remove(&last.message) else { return };
+        let message = self.open_at(last.packet.source).remove(&last.message);
+        let Some(message) = message.filter(|it| !it.is_early) else { return };
         let alone = self.time_alone([last.packet.source, destination], &message, &last.hops);
         let delay = (now - message.manifest.created).saturating_sub(alone);
         let OpenMessage { manifest, evidence, .. } = message;
@@ -448,7 +474,11 @@ impl<'a> Tracer<'a> {
             }
         });
         let (work, handshake) = network.host.sending(size);
-        idle_latency::within_window(stages, (ahead, bytes), network).saturating_add(work + handshake)
+        let forwarder = network.servers.scale_up.filter(|_| message.manifest.origin != 0);
+        let in_server =
+            forwarder.map_or(Time::ZERO, |switch| switch.latency + switch.bandwidth.time_for(size));
+        idle_latency::within_window(stages, (ahead, bytes), network)
+            .saturating_add(work + handshake + in_server)
     }
 
     pub(super) fn charge(
@@ -472,6 +502,7 @@ impl<'a> Tracer<'a> {
     /// Takes over from the tracer of the LPs that come next, once the run is over and all notes have been read.
     pub fn join(mut self, next: Self) -> Self {
         self.lps.end = next.lps.end;
+        self.is_blind |= next.is_blind;
         self.nodes.extend(next.nodes);
         self.open.extend(next.open);
         self.links.join(next.links);
@@ -490,10 +521,16 @@ impl<'a> Tracer<'a> {
         stuck.iter().for_each(|flight| self.on_end(flight));
         let messages = std::mem::take(&mut self.open).into_iter().flat_map(BTreeMap::into_values);
         let open = Vec::from_iter(
-            messages.map(|it| (it.manifest.created, it.evidence)).chain(self.reductions.close()),
+            messages
+                .filter(|it| !it.is_early)
+                .map(|it| (it.manifest.created, it.evidence))
+                .chain(self.reductions.close().filter(|&(created, _)| created >= self.since)),
         );
         let count = open.len();
         for (created, evidence) in open {
+            if let Some((_, root)) = evidence.last_loss {
+                self.tell(root.link.0, News::Blamed(root, Charge::Fatal));
+            }
             self.charge(evidence, end.saturating_sub(created), end, false);
         }
         count

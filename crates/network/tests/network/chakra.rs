@@ -230,6 +230,17 @@ fn a_group_may_be_named_as_older_traces_and_astra_sim_do() {
 }
 
 #[test]
+fn an_all_to_all_of_uneven_sizes_is_listed_once_and_is_no_faster_than_its_links() {
+    let nodes = [1_600_000, 400_000, 3_200_000, 800_000].map(|size| [Node::collective(6, size, "")]);
+    let run = trace(&nodes.each_ref().map(|it| &it[..])).run();
+    let figure = |name| run.count(&format!("traffic/0/collectives/0/{name}"));
+    assert_eq!([figure("count"), figure("bytes")], [1, 1_500_000]);
+    assert!(
+        run.json["traffic"][0]["collectives"][1].is_null() && figure("bus_bandwidth_bps") < 100_000_000_000
+    );
+}
+
+#[test]
 fn each_rank_may_put_its_own_amount_into_an_all_to_all() {
     let [less, more] = [200, 1000].map(|size| [Node::collective(6, size, "")]);
     assert_eq!(trace(&[&less, &more]).check().count("bytes_delivered"), 100 + 500);

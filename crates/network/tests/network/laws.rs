@@ -32,7 +32,7 @@ pub struct Fabric {
     pub study: Study,
     pub wiring: String,
     pub endpoints: u64,
-    gbps: u64,
+    pub gbps: u64,
     control: &'static str,
     random: Random,
 }

@@ -179,6 +179,21 @@ impl Study {
         self.try_run().unwrap_or_else(|diagnostic| panic!("{diagnostic:#?} in\n{self}"))
     }
 
+    /// Its partial result at some time, and the sum of one column of a table.
+    pub fn partial_sum(&self, until: warpsim_model::Time, table: &str, column: &str) -> (Value, u64) {
+        let network = self.clone().build().unwrap();
+        with_model!(network, |model| {
+            let mut run = sequential::Sequential::new(model);
+            run.run(until, u64::MAX).unwrap();
+            let (mut summary, output) = run.finish_early(until).conclude(model).unwrap();
+            let (id, table) =
+                model.tables().into_iter().enumerate().find(|(_, it)| it.name == table).unwrap();
+            let place = table.columns.iter().position(|it| it.name == column).unwrap();
+            let cells = output.rows().cells(TableId(id));
+            (summary.json["network"].take(), cells.chunks(table.columns.len()).map(|row| row[place].0).sum())
+        })
+    }
+
     /// How often the reference wakes a device.
     pub fn wake_ups(&self) -> u64 {
         let network = self.clone().build().unwrap();

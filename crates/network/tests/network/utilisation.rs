@@ -55,9 +55,9 @@ fn steady_traffic_keeps_links_as_busy_as_its_load() {
 }
 
 #[test]
-fn what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one() {
+fn what_is_sent_after_the_last_delivery_does_not_fill_a_link() {
     let study = mesh("[2]").with(UNRELIABLE).fault("kind = 'link-down', routers = [0, 1], at = '5us'");
-    assert_eq!(busiest(&study.with(WHOLE_RUN).uniform(500, 0.9)), 1.0);
+    assert_near(busiest(&study.with(WHOLE_RUN).uniform(500, 0.9)), 0.9, 0.05);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use miette::miette;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use warpsim_command::figures::{self, UNIT_SUFFIXES};
-use warpsim_model::expectation::{awaits_the_run, part_of};
+use warpsim_model::expectation::part_of;
 
 use crate::failure::Failure;
 use crate::status::is_estimate;
@@ -41,8 +41,7 @@ impl Merit {
 
     /// Whether the result of a run may have it, to judge by its `blank` one.
     pub fn may_be_in(&self, blank: &Value) -> bool {
-        let is_open = |name| paths(name, blank).any(|path| awaits_the_run(blank, path.split('.')));
-        self.find(blank).is_some() || matches!(self, Self::Named(name) if is_open(name))
+        self.find(blank).is_some()
     }
 
     /// Whether it is a figure that the engine gives every model's result.

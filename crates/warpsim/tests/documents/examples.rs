@@ -250,7 +250,12 @@ fn over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads() {
             let run = program
                 .run(&format!("--workers 2 --set output.measure=steady --set traffic.0.load={load} {more}"));
             let warnings = run.json("result.json")["network"]["warnings"].take();
-            let codes = Vec::from_iter(warnings.as_array().unwrap().iter().map(|warning| &warning["code"]));
+            let mut codes =
+                Vec::from_iter(warnings.as_array().unwrap().iter().map(|warning| &warning["code"]));
+            // Its link fails at 50 us, which most of these windows leave out.
+            if example == "failing-link" && figure(&run, "measuring_window_ps/from") > 50e6 {
+                assert_eq!(codes.pop().unwrap(), "fault_not_measured");
+            }
             let shortfall = 1.0 - figure(&run, "accepted_load") / load;
             if carried.contains(load) {
                 assert!(

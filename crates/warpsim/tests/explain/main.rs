@@ -8,6 +8,7 @@ mod deadline;
 #[expect(dead_code, reason = "the random scenarios use the rest")]
 mod dice;
 mod flits_and_reductions;
+mod naming;
 mod planted;
 #[path = "../kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use warpsim_model::{Portable, Summary, Time};
+use warpsim_model::{Bytes, Portable, Summary, Time};
 
 use super::bus_bandwidth::{self, Timings};
 use super::program::Task;
@@ -49,13 +49,14 @@ pub struct Extent {
 }
 
 impl Account {
-    pub fn add(&mut self, task: &Task, since: Time, now: Time) {
+    /// A collective whose ranks have unequal vectors is listed under the `largest`.
+    pub fn add(&mut self, task: &Task, largest: Option<Bytes>, since: Time, now: Time) {
         self.latest = now;
         match *task {
             Task::Compute(time) => self.computed += time,
-            Task::Collective { collective, place, .. } => {
+            Task::Collective { collective, group, place, .. } => {
                 self.collectives += u64::from(place == 0);
-                self.timings.add(&collective, now - since);
+                self.timings.add((&collective, largest.unwrap_or(collective.vector)), group, [since, now]);
                 self.collective_bytes += collective.input().0;
             }
             Task::Send { size, .. } => {
@@ -108,7 +109,7 @@ pub fn summarise(
     let computing = (computed / u128::from(ranks) / u128::from(iterations)) as u64;
     let mut split = (unfinished == 0).then_some(Split { iteration, computing, bubble: 0, by_kind: None });
     split.as_mut().map(divide);
-    let (collectives, their_lines) = bus_bandwidth::summarise(totals, label);
+    let (collectives, their_lines) = bus_bandwidth::summarise(totals, unfinished == 0, label);
     let json = [
         ("collectives", collectives),
         ("collective_count", json!(sum(Figure::Collectives))),

@@ -10,7 +10,7 @@
 //! ```
 
 mod account;
-mod bus_bandwidth;
+pub(super) mod bus_bandwidth;
 pub mod chakra;
 pub(super) mod choice;
 mod description;

@@ -76,6 +76,11 @@ pub trait Program: Send + Sync {
         planned.size
     }
 
+    /// For a collective whose ranks have unequal vectors.
+    fn largest_vector(&self, _task: &Task) -> Option<Bytes> {
+        None
+    }
+
     /// If the sizes of a collective's messages are the same each time: a number for [the rule](Self::size_by) that gives them.
     fn sizing(&self, _task: u32, _progress: &Self::Progress) -> Option<u8> {
         Some(0)

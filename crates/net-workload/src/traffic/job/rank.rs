@@ -494,7 +494,7 @@ impl<P: Program> Turn<'_, P> {
             return;
         }
         self.rank.unfinished -= 1;
-        self.rank.account.add(&task, since, now);
+        self.rank.account.add(&task, self.program.largest_vector(&task), since, now);
         if self.is_shown
             && since < now
             && let Some(activity) = self.program.activity(&self.rank.progress, id, &task)

@@ -30,8 +30,8 @@ pub struct Account {
     waiting: Vec<Wait>,
 }
 
-#[derive(Serialize)]
-struct Wait {
+#[derive(Default, Serialize)]
+pub struct Wait {
     rank: u32,
     line: u32,
     operation: String,

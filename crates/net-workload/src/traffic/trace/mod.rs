@@ -8,7 +8,7 @@
 //!
 //! The dry run is left out if there is a [proof] that it would find nothing.
 
-mod account;
+pub(super) mod account;
 mod dry_run;
 mod format;
 mod keys;

@@ -1,5 +1,6 @@
 //! A trace as it is run: every rank's tasks, and which of them wait for which.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -36,6 +37,8 @@ pub struct Outline {
     pub members: Vec<u32>,
     /// Each rank's tasks that differ in more than a time or a tag.
     pub forms: Vec<(u32, Task)>,
+    /// By the first tag of each all-to-all whose ranks send unequal amounts.
+    pub largest_vectors: BTreeMap<u32, u64>,
     pub volume: Volume,
 }
 

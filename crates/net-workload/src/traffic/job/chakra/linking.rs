@@ -230,16 +230,19 @@ impl<'a> Linker<'a> {
         let choose = || choice::preferring(algorithm, operation, vector, layout, entry);
         let mut collective = *chosen.entry((comm_type, vector)).or_insert_with(choose);
         let own = (Channel::Group(id), rank, false);
+        let mut uneven = None;
         if operation == Operation::Alltoall {
             let nth = self.listed.get(&own).copied().unwrap_or(0);
             let (largest, is_disputed) = self.alltoalls.entry((id, nth)).or_insert((collective, false));
             *is_disputed |= Collective { vector, ..*largest } != collective;
+            uneven = (vector != largest.vector).then_some(vector.max(largest.vector).0);
             if vector > largest.vector {
                 *largest = collective;
             }
             collective = Collective { vector, ..*largest };
         }
         let first_tag = self.meet(own, (Some(operation), collective.input()), collective.steps().max(1))?;
+        self.graph.outline.largest_vectors.extend(uneven.map(|largest| (first_tag, largest)));
         Ok(Task::Collective { collective, group, place, first_tag })
     }
 

@@ -87,6 +87,11 @@ impl Program for Replay {
         }
     }
 
+    fn largest_vector(&self, task: &Task) -> Option<Bytes> {
+        let Task::Collective { first_tag, .. } = task else { return None };
+        self.graph.outline.largest_vectors.get(first_tag).copied().map(Bytes)
+    }
+
     fn confirms(&self) -> bool {
         self.has_sends
     }

@@ -1,0 +1,128 @@
+//! The figures of a run keep to their definitions and agree with each other, on small random fabrics.
+
+use serde_json::Value;
+use warpsim_model::Time;
+
+use crate::laws::{Fabric, check};
+use crate::study::{Outcome, Study};
+
+const OPERATIONS: [&str; 8] =
+    ["allreduce", "allgather", "alltoall", "broadcast", "reduce", "gather", "scatter", "scan"];
+
+/// Any traffic, perhaps with slow hosts, and perhaps with an endpoint that is cut off for good.
+fn any_study(fabric: &mut Fabric) -> Study {
+    let entry = fabric.any_entry();
+    let keys = format!(
+        "output = {{ sample_every = '5us', records = ['messages', 'buffers'] }}\n{}",
+        fabric.pick(&["", "host.message_overhead = '700ns'"])
+    );
+    let study = fabric.study.with(&keys).traffic(&entry).file(&fabric.wiring);
+    match fabric.number(0..=2) {
+        0 => {
+            study.fault(&format!("kind = 'link-down', endpoint = 1, at = '{}ns'", fabric.number(500..=6000)))
+        }
+        _ => study,
+    }
+}
+
+fn sum(run: &Outcome, table: &str, column: &str) -> u64 {
+    run.rows(table, [column]).iter().map(|[cell]| cell).sum()
+}
+
+fn is_in_order(spread: &Value, keys: &[&str]) -> bool {
+    keys.iter().filter_map(|&key| spread[key].as_f64()).is_sorted()
+}
+
+#[test]
+fn a_mean_lies_within_its_bounds_and_is_of_the_window_that_the_result_names() {
+    check(|fabric| {
+        let study = any_study(fabric);
+        let run = study.run();
+        for name in ["packet_latency_ps", "message_latency_ps"] {
+            let spread = &run.json[name];
+            if !is_in_order(spread, &["min", "mean", "max"])
+                || !is_in_order(spread, &["min", "p50", "p99", "max"])
+            {
+                return Some(format!("{name} is {spread} in {study}"));
+            }
+        }
+        let buffers = run.rows("buffers", ["peak_bytes", "mean_bytes"]);
+        if let Some([peak, mean]) =
+            buffers.into_iter().find(|&[peak, mean]| f64::from_bits(mean) > peak as f64)
+        {
+            return Some(format!(
+                "a buffer has a mean of {} and a peak of {peak} in {study}",
+                f64::from_bits(mean)
+            ));
+        }
+        let [from, to] = ["from", "to"].map(|edge| run.count(&format!("measuring_window_ps/{edge}")));
+        let window = format!("output.measure = {{ from = '{from}ps', to = '{to}ps' }}");
+        let given = (from < to).then(|| study.with(&window).run())?;
+        let [shown, right] = [&run, &given].map(|run| run.rows("links", ["router", "port", "utilisation"]));
+        let shares = shown.iter().zip(right).map(|(one, other)| [one[2], other[2]].map(f64::from_bits));
+        let mut wrong = shares.filter(|[shown, right]| (shown - right).abs() > 0.06);
+        wrong.next().map(|shares| format!("a link's utilisations are {shares:?} in {study}"))
+    });
+}
+
+#[test]
+fn the_result_its_tables_and_its_summary_agree() {
+    check(|fabric| {
+        let study = any_study(fabric);
+        let run = study.run();
+        for (figure, table, column) in [
+            ("messages/sent", "endpoints", "messages_sent"),
+            ("messages/delivered", "endpoints", "messages_received"),
+            ("packets/sent", "time_series", "packets_sent"),
+            ("packets/delivered", "time_series", "packets_delivered"),
+            ("packets/dropped", "time_series", "packets_dropped"),
+            ("packets/retransmitted", "time_series", "packets_retransmitted"),
+            ("bytes_delivered", "time_series", "bytes_delivered"),
+        ] {
+            if run.count(figure) != sum(&run, table, column) {
+                return Some(format!("{figure} is not the sum of {table}.{column} in {study}"));
+            }
+        }
+        for kind in ["messages", "packets"] {
+            let [delivered, sent] = ["delivered", "sent"].map(|count| run.count(&format!("{kind}/{count}")));
+            if !run.text.contains(&format!("{kind:17}{delivered} of {sent} delivered")) {
+                return Some(format!("the summary has other {kind} in {study}"));
+            }
+        }
+        let until = Time(fabric.number(1..=run.count("completion_time_ps").max(1)));
+        let (partial, sent) = study.partial_sum(until, "endpoints", "messages_sent");
+        (partial["messages"]["sent"] != sent)
+            .then(|| format!("at {until}, {sent} are sent in the table, in {study}"))
+    });
+}
+
+#[test]
+fn no_collective_is_faster_than_its_links_and_each_is_counted_once() {
+    check(|fabric| {
+        let (operation, size, iterations) = (fabric.pick(&OPERATIONS), fabric.size(), fabric.number(1..=6));
+        let entry = format!(
+            "kind = 'collective', operation = '{operation}', {size}, iterations = {iterations}, compute = '{}'",
+            fabric.pick(&["0ns", "3us", "1ms"])
+        );
+        let run = fabric.run("", std::slice::from_ref(&entry));
+        let planes = run.count("inventory/links/endpoint") / run.count("endpoints");
+        let (rate, most) =
+            (run.count("traffic/0/collectives/0/bus_bandwidth_bps"), fabric.gbps * planes * 1_000_000_000);
+        let count = run.count("traffic/0/collectives/0/count");
+        (rate > most || count != iterations)
+            .then(|| format!("{count} at {rate} b/s, on links of {most}, for {entry}"))
+    });
+}
+
+#[test]
+fn no_packet_is_quicker_than_in_an_idle_network() {
+    check(|fabric| {
+        let entry =
+            format!("kind = 'uniform', load = 0.01, messages = 8, size = '{}B'", fabric.number(1..=4096));
+        let latencies = fabric.run("", &[entry]).rows("messages", ["latency_ps", "idle_latency_ps"]);
+        latencies
+            .iter()
+            .find(|[latency, idle]| latency < idle)
+            .map(|it| format!("a message has the latencies {it:?}"))
+    });
+}
