@@ -70,7 +70,9 @@ The row of the guides' pages was not checked. The others are as strict, or have 
 
 ## After 0.3.0
 
-| test | why |
+| test | what changed |
 | --- | --- |
+| `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |
+| Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |
 | `what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one` | It demanded a utilisation of exactly 1 for a load of 0.9, which was the capped sum of two different windows. `what_is_sent_after_the_last_delivery_does_not_fill_a_link` demands 0.9 of the same run. |
 | `over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads` | It demanded no warning of `failing-link` in a steady window that leaves its fault out. It now demands `fault_not_measured` there, and as before no other. |

@@ -74,12 +74,17 @@ impl Collection {
         requests
     }
 
-    /// The time of the latest checkpoint that the offers of these hosts make up.
-    pub fn latest_on<'h>(&self, hosts: impl Iterator<Item = &'h HostId>) -> Time {
-        let offers = Vec::from_iter(hosts.filter_map(|host| self.offers.get(host)));
+    /// The time of the latest checkpoint that the offers make up, of those hosts that count.
+    pub fn latest_on(&self, counts: impl Fn(HostId) -> bool) -> Time {
+        let offers =
+            Vec::from_iter(self.offers.iter().filter(|(host, _)| counts(**host)).map(|(_, offer)| offer));
         let available = offers.iter().flat_map(|offer| &offer.files).copied().collect();
         let found = Holdings::choose(offers.iter().flat_map(|offer| &offer.commits), &available, Time::MAX);
         found.map_or(Time::ZERO, |found| found.commit.time())
+    }
+
+    pub fn has_files_on(&self, counts: impl Fn(HostId) -> bool) -> bool {
+        self.offers.iter().any(|(&host, offer)| counts(host) && !offer.files.is_empty())
     }
 
     /// The latest that any host has offered, with or without its files.
