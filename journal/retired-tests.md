@@ -95,3 +95,5 @@ The random suite no longer gives `hpcc` class weights, since that pair is refuse
 `queue/choosing.rs` and `test_a_search_screens_refines_and_says_what_it_would_cost` asked for numbers as text, which was [the bug](bugs/values-lost-their-types.md). They now ask for the same numbers as numbers.
 
 `mpi_goes_by_its_thresholds` asked for a ring for a small allreduce among six ranks, which was [the bug](bugs/collectives-escaped-their-library.md). It now has a case on each side of the new threshold.
+| `what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one` | It demanded a utilisation of exactly 1 for a load of 0.9, which was the capped sum of two different windows. `what_is_sent_after_the_last_delivery_does_not_fill_a_link` demands 0.9 of the same run. |
+| `over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads` | It demanded no warning of `failing-link` in a steady window that leaves its fault out. It now demands `fault_not_measured` there, and as before no other. |
