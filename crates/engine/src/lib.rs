@@ -20,6 +20,7 @@ mod fetch;
 pub mod gvt;
 mod ledger;
 mod lookahead;
+mod order;
 mod panics;
 mod range_index;
 pub mod retrace;

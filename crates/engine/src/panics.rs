@@ -3,6 +3,7 @@
 //! One in a handler, or in another method that every engine calls alike, is an impossible state. A *hook* is any other
 //! code of the model's, such as `anticipate` or an event's `Hash`. Engines differ in when they call those, so a
 //! panic in one is no verdict on the design: it ends the run with a [`HookPanic`]. Nor is any other, which is an [`EnginePanic`].
+//! If a wrong guess may be to blame for either, that work is undone first, and done again without guessing.
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
@@ -63,16 +64,39 @@ fn blame_on_panic<T>(blame: impl Fn(), call: impl FnOnce() -> T) -> T {
     value
 }
 
-/// Runs a loop of the engine's, and returns the failure of a [`handler`] in it. A panic elsewhere in it is the outer error.
+/// Runs a loop of the engine's, and returns the failure of a [`handler`] in it. After a panic elsewhere in it there is nothing.
 #[inline(always)]
-pub(crate) fn catch_in_loop(
-    run: impl FnOnce() -> Result<(), Impossible>,
-) -> Result<Result<(), Impossible>, String> {
-    catch_quietly(run).or_else(|panic| match (HAS_HANDLER_PANICKED.take(), PANICKED_HOOK.get()) {
-        (_, Some(_)) => panic::resume_unwind(panic),
-        (true, None) => Ok(Err(reason_for_panic("the handler"))),
-        (false, None) => Err(reason_for_panic("its loop over events").to_string()),
+pub(crate) fn catch_in_loop(run: impl FnOnce() -> Result<(), Impossible>) -> Option<Result<(), Impossible>> {
+    catch_quietly(run).map(Some).unwrap_or_else(|panic| {
+        let is_handlers = HAS_HANDLER_PANICKED.take();
+        if PANICKED_HOOK.get().is_some() {
+            panic::resume_unwind(panic);
+        }
+        Some(Err(reason_for_panic("the handler"))).filter(|_| is_handlers)
     })
+}
+
+/// Leaves all calls up to the nearest [`attempt`], with no message.
+#[cold]
+pub(crate) fn give_up() -> ! {
+    PANICKED_HOOK.set(Some("a guess"));
+    panic::resume_unwind(Box::new(()))
+}
+
+/// Whether the panic that has just been caught may not happen in the reference: it is that of decoding a narrow event, or
+/// that of a hook which `may_see_guesses`.
+pub(crate) fn is_panic_in_doubt(may_see_guesses: bool) -> bool {
+    let is_in_doubt = kernel::has_decoding_panicked() || may_see_guesses && PANICKED_HOOK.get().is_some();
+    if is_in_doubt {
+        forget_blame();
+    }
+    is_in_doubt
+}
+
+#[cold]
+fn forget_blame() {
+    _ = (PANICKED_HOOK.take(), HAS_HANDLER_PANICKED.take());
+    _ = (kernel::has_tally_panicked(), kernel::has_decoding_panicked());
 }
 
 /// Runs an engine, and stops any panic that comes out of it. The engine must not be used again after one.
@@ -111,6 +135,7 @@ fn catch_quietly<T>(call: impl FnOnce() -> T) -> std::thread::Result<T> {
 #[cold]
 fn reason_for_panic(name: &str) -> Impossible {
     let name = if kernel::has_tally_panicked() { "`tally`" } else { name };
+    forget_blame();
     match LAST_PANIC.take() {
         Some((_, message)) if Impossible::is_limit(&message) => impossible!("{message}"),
         Some((place, message)) => impossible!("{name} panicked{place}: {message}"),
@@ -120,10 +145,7 @@ fn reason_for_panic(name: &str) -> Impossible {
 
 /// Runs code of the model's on a state that may be inconsistent. If it panics, there is no value.
 pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
-    catch_quietly(call)
-        .inspect_err(|_| _ = (PANICKED_HOOK.take(), kernel::has_tally_panicked()))
-        .ok()
-        .flatten()
+    catch_quietly(call).inspect_err(|_| forget_blame()).ok().flatten()
 }
 
 /// Has `leave` called if the model panics at a poisoned lock, after an earlier panic in this process. That one may have

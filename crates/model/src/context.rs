@@ -175,13 +175,15 @@ impl<M: Model> Context<'_, M> {
     /// [advanced](crate::Advance) past that time gets none, and which others it gets depends on how its calls were split. So one
     /// that finds nothing due must change nothing. And once an LP has asked for one, it must have work at that time or
     /// later, or else ask for a later one however it is run: the last of all ends the run.
+    ///
+    /// An LP may ask for several at one time. They come in the order of their events' serialised bytes.
     #[inline(always)]
     pub fn wake_at(&mut self, time: Time, event: M::Event) {
         assert!(time > self.now(), "a wake-up must be later than the event that asks for it");
         if time < self.effects.advancing_until {
             return;
         }
-        let envelope = Envelope { key: self.key.wake_up(time, self.me), to: self.me, event };
+        let envelope = Envelope { key: Key::wake_up(time, self.me), to: self.me, event };
         let quantum = &mut self.effects.quantum;
         if !quantum.is_routine_at(time) {
             return self.effects.send(self.key.time(), envelope);

@@ -125,7 +125,7 @@ const KIND_SHIFT: u32 = COUNT_BITS - 4;
 /// by sender, in an order that is shuffled anew at each instant, so that low ids don't always win;
 /// and last by the sender's count of its sends.
 ///
-/// No two events have the same key, but for one LP's [wake-ups](crate::Context::wake_at), which seldom do. The count has room for 2²⁷ sends, and each time that it wraps round, the
+/// No two events have the same key, but for one LP's [wake-ups](crate::Context::wake_at) of one instant. The count has room for 2²⁷ sends, and each time that it wraps round, the
 /// sender's later events get one more level of depth. The upper half of its range numbers the events that
 /// were [planned](crate::Context::plan), and those that are sent over [wires](crate::Wires).
 ///
@@ -228,12 +228,11 @@ impl Key {
         port ^ (shuffle(time.0) as u16 % PORTS)
     }
 
-    /// The key of a wake-up that the event at this key asks for. An LP keeps no count of those, since that would depend on
-    /// how it was run. Its rank is so low that it nearly always comes first in its instant, whatever the LPs' ids.
+    /// The key of a wake-up. It has nothing of what asked for it, since that depends on how the LP was run. All wake-ups of an
+    /// instant have the lowest rank, so no other event lies between any two of them.
     #[inline(always)]
-    pub(crate) fn wake_up(self, time: Time, lp: LpId) -> Key {
-        let hash = shuffle(self.time ^ self.order.rotate_left(32)) >> (SENDER_BITS - u8::BITS);
-        Key { time: time.0, order: u64::from(hash) << COUNT_BITS | WAKE_UP | u64::from(lp.0) }
+    pub fn wake_up(time: Time, lp: LpId) -> Key {
+        Key { time: time.0, order: WAKE_UP | u64::from(lp.0) }
     }
 
     /// Whether it is that of a [wake-up](crate::Context::wake_at).

@@ -45,9 +45,12 @@ impl<M: Model> Turn<'_, M> {
         }
         self.disband_unkept();
         let Some(Gathered { lps, group, .. }) = self.block.groups.list.first() else { return };
-        // A quantum ends no later than the last real event, so this does not move the run's end.
         let to = LpId(self.block.ids.start + lps.start);
-        let key = kernel::wake_up(limit.time(), to);
+        // A quantum ends no later than the last real event's time. This must not move the run's end past any event of that.
+        let key = Key::wake_up(limit.time(), to);
+        if key > self.worker.last_real && !self.worker.last_real.is_wake_up() {
+            return self.disband_groups();
+        }
         self.block.calendar.file(&[Envelope { key, to, event: group.wake_up() }]);
         (self.block.groups.floor, self.worker.last_real) = (key, self.worker.last_real.max(key));
     }

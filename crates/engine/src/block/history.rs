@@ -37,6 +37,12 @@ const SWEEP_EVERY: u64 = 2;
 /// A step's event, what its status was, and what it sent.
 type Undone<'a, E> = (Envelope<E>, Status, &'a [Envelope<E>]);
 
+/// The earliest key of the steps that an event at `key` undoes. A wake-up follows the [twins](crate::order) that have run.
+#[inline(always)]
+pub(super) fn first_undone_by(key: Key) -> Key {
+    if key.is_wake_up() { key.next() } else { key }
+}
+
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
     /// The slots of the pages that are in use, oldest first.
@@ -107,7 +113,7 @@ impl<M: Model> History<M> {
     /// Whether an LP's state is that in which an event at `key` should find it, and it is not suspended.
     #[inline]
     pub fn is_ready(&self, lp: &Lp<M>, key: Key) -> bool {
-        let is_before = |last: &Step<_>| last.envelope.key < key;
+        let is_before = |last: &Step<_>| last.envelope.key < first_undone_by(key);
         self.step(lp.mark)
             .is_none_or(|last| matches!(last.status, Status::Ran | Status::Committed) && is_before(last))
     }
@@ -148,6 +154,12 @@ impl<M: Model> History<M> {
             Before { snapshot: Some(place), is_large, snapshot_page: page.number, shares },
             bytes / BYTES_PER_EVENT,
         )
+    }
+
+    /// Charges the step that is about to be recorded with the bytes by which it has made its LP grow.
+    pub fn charge(&mut self, bytes: usize) {
+        let slot = self.current_slot();
+        self.pages[slot as usize].grown += bytes;
     }
 
     /// Adds a step to an LP's history, with a copy of its sends, and takes its observations.

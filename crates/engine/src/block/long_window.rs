@@ -2,15 +2,21 @@
 //!
 //! The block is saved when the window first touches it. It then runs its events as if they were safe, with no history,
 //! but into a ledger of its own. In the round after the verdict, it either hands that ledger over or is loaded again.
+//!
+//! It stops between two quanta once it holds its quota. If it fails in any other way than by a handler's verdict, or spends its
+//! [budget](super::budget) within a quantum, it *gives the window up* there and then, which undoes that everywhere.
 
-use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::kernel::{Effects, Envelope, Key};
 use warpsim_model::{Cell, Model};
 
 use super::calendar::Calendar;
 use super::lp::Lp;
+use super::speculation::debt_for_saving;
 use super::tentative::{Saved, Tentative};
-use super::{Block, Turn};
+use super::{Block, FastPathFailure, Turn};
+use crate::current_event::CurrentEvent;
 use crate::execution::Process;
+use crate::panics::attempt;
 use crate::round::long_window::{OpenWindow, Verdict};
 use crate::{Ledger, Malformed};
 
@@ -42,7 +48,7 @@ impl<M: Model> Block<M> {
             starts.push(start);
             lp.process.take_snapshot(&mut states);
             self.saving_debt =
-                self.saving_debt.max(self.quota.debt_for_saving((states.len() - start) / BYTES_PER_EVENT));
+                self.saving_debt.max(debt_for_saving((states.len() - start) / BYTES_PER_EVENT));
             if states.len() > room {
                 return (states.len(), None);
             }
@@ -75,6 +81,8 @@ impl<M: Model> Turn<'_, M> {
             steps: 0,
             processed: 0,
             next_weighing: self.setup.tuning.speculation as u64,
+            held: if has_stopped { 0 } else { bytes as i64 },
+            reached: Key::ZERO,
             has_stopped,
         }));
     }
@@ -105,11 +113,31 @@ impl<M: Model> Turn<'_, M> {
         let mut own = self.block.tentative.take().expect("it has just been saved");
         own.last_real = own.last_real.max(window.last_real);
         self.swap_books(&mut own);
-        let is_done = self.run_stretch(window, &mut own);
+        self.worker.budget.begin(self.plan.event_time);
+        let is_done = attempt(|| Some(self.run_stretch(window, &mut own)));
+        self.worker.budget.set_window(None);
+        let is_done = is_done.unwrap_or_else(|| {
+            self.give_window_up(window, &mut own);
+            Ok(true)
+        });
         self.swap_books(&mut own);
         self.output.report.last_real = self.output.report.last_real.max(own.last_real);
         self.block.tentative = Some(own);
         is_done
+    }
+
+    /// Follows a stretch that was left in the middle. Nothing that it was working on can be trusted, and the room may be large.
+    #[cold]
+    fn give_window_up(&mut self, window: &OpenWindow, own: &mut Tentative<M>) {
+        CurrentEvent::installed().clear();
+        (self.worker.effects, self.worker.outgoing) = (Effects::new(self.setup.all_lps), Vec::new());
+        (self.worker.quantum_room, self.block.groups) = Default::default();
+        self.empty_calendar();
+        self.worker.activity.windows_given_up += 1;
+        self.block.bug = Some((own.reached, Err(FastPathFailure(window.end().time()))));
+        window.end_by(own.reached.time());
+        (own.has_stopped, self.output.has_mail) = (true, true);
+        self.output.report.window.front = self.output.report.window.front.max(own.reached.next());
     }
 
     /// Has what is run next count for the window alone, or for the worker again.
@@ -119,7 +147,13 @@ impl<M: Model> Turn<'_, M> {
     }
 
     fn run_stretch(&mut self, window: &OpenWindow, own: &mut Tentative<M>) -> Result<bool, Malformed> {
+        own.has_stopped |= self.worker.budget.has_overrun();
         let (enough, mut is_done) = (self.worker.work + self.setup.tuning.safe_stretch, own.has_stopped);
+        let (quota, zero) =
+            (self.block.quota.memory.min(1 << 60) as i64, self.worker.budget.bytes() - own.held);
+        // There is some slack, so that a block which grows steadily stops between two quanta, and its work is kept.
+        self.worker.budget.set_window(Some(quota + quota / 2 - own.held));
+        own.reached = self.block.calendar.earliest();
         while !is_done && self.worker.work < enough {
             let (horizon, before) = (self.plan.horizon.min(window.end()), self.worker.activity.processed);
             let work_before = self.worker.work;
@@ -128,6 +162,7 @@ impl<M: Model> Turn<'_, M> {
                 break;
             };
             let events = self.worker.activity.processed - before;
+            own.held = self.worker.budget.bytes() - zero;
             self.worker.activity.speculated += events;
             self.worker.activity.in_long_windows += events;
             (own.processed, own.steps) = (own.processed + events, own.steps + 1);
@@ -143,7 +178,7 @@ impl<M: Model> Turn<'_, M> {
             if self.block.bug.is_some() || !self.block.suspended.is_empty() {
                 window.end_by(self.block.first_trigger().time());
                 own.has_stopped = true;
-            } else if self.row_bytes() > self.block.quota.memory / ROWS_SHARE {
+            } else if own.held > quota || self.row_bytes() > self.block.quota.memory / ROWS_SHARE {
                 self.worker.activity.memory_stalls += 1;
                 window.end_by(reached.time());
                 own.has_stopped = true;
@@ -151,6 +186,8 @@ impl<M: Model> Turn<'_, M> {
                 own.next_weighing = own.processed + self.setup.tuning.speculation as u64;
                 own.has_stopped = own.processed >= self.setup.tuning.round_work || self.is_over_quota(own);
             }
+            // A wake-up may have twins left.
+            own.reached = own.reached.max(Key::at(reached.time()));
             is_done = own.has_stopped || reached >= horizon;
         }
         self.output.report.window.rounds = self.output.report.window.rounds.max(own.steps);

@@ -19,9 +19,11 @@
 //! | switches that run together with their endpoints | `groups` and `grouping` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | running far ahead with no history, and going back as a whole | `long_window`, by what is `tentative` |
+//! | what guesses may cost | `budget` |
 //! | committing and saving | `fossil`, and `shard` with its `packing` |
 //! | splitting and merging blocks | `recut` |
 
+pub(crate) mod budget;
 pub(crate) mod calendar;
 mod cancellation;
 mod delivery;
@@ -55,6 +57,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use budget::Budget;
 use calendar::{Calendar, Room};
 use groups::Groups;
 use history::History;
@@ -71,7 +74,7 @@ use warpsim_model::{Impossible, LpId, Model, Output, Time};
 use crate::gvt::Report;
 use crate::panics::hook;
 use crate::round::activity::Activity;
-use crate::round::options::{Optimism, Options};
+use crate::round::options::Options;
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::setup::Setup;
 use crate::{Diagnostic, Ledger};
@@ -171,8 +174,6 @@ pub(crate) struct Quota {
     discarded: usize,
     /// In one turn.
     work: usize,
-    /// Whether it holds back after saving a very large state.
-    limits_saving: bool,
 }
 
 impl Quota {
@@ -185,7 +186,6 @@ impl Quota {
             spare: options.memory.0 as usize / 8 / blocks,
             discarded: (options.memory.0 / BYTES_PER_DISCARDED_EVENT) as usize,
             work: options.tuning.speculation.div_ceil(blocks),
-            limits_saving: matches!(options.optimism, Optimism::Auto | Optimism::None),
         }
     }
 }
@@ -267,6 +267,12 @@ impl<M: Model> Block<M> {
         report.window.is_restless |= !self.is_settled();
     }
 
+    /// If it may have run events on a guess, in a round with this `plan`: a time that none of those is after.
+    pub fn latest_guess(&self, plan: &RoundPlan) -> Option<Time> {
+        let latest = self.history.open_events().map(|envelope| envelope.key).fold(plan.horizon, Key::max);
+        (self.is_tentative() || self.has_history()).then_some(latest.time())
+    }
+
     /// Whether anything is left of its speculation.
     #[inline]
     fn has_history(&self) -> bool {
@@ -291,6 +297,7 @@ pub(crate) struct Workspace<M: Model> {
     pub ledger: Ledger<M::Statistics>,
     pub activity: Activity,
     pub saving_time: SavingTime,
+    pub budget: Budget,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
     /// All that it has done, in events.
@@ -318,6 +325,7 @@ impl<M: Model> Workspace<M> {
             ledger: Ledger::default(),
             activity: Activity::default(),
             saving_time: SavingTime::default(),
+            budget: Budget::default(),
             last_real: Key::ZERO,
             work: 0,
             started: 0,
@@ -343,10 +351,10 @@ impl<M: Model> Workspace<M> {
 /// A failure that no rollback can undo.
 type Bug = Result<Box<Diagnostic>, FastPathFailure>;
 
-/// A hop, or a call that advances an LP, has failed, no later than this time and with no wrong guess to blame. That is no verdict on the design: the
-/// run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
+/// Something that the reference does not do has failed by this time, such as a hop, and can't be undone in place. That is no verdict on the
+/// design: the run must go back to a checkpoint, and [cautiously](crate::worker::Options::is_cautious) past that time.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a hop or an `advance` failed by {0}")]
+#[error("a fast path or a guess failed by {0}")]
 pub struct FastPathFailure(pub Time);
 
 /// A block in the hands of a worker.

@@ -26,6 +26,8 @@ pub(super) struct Page<M: Model> {
     apart_bytes: usize,
     /// How many more copies of its sends it is charged for. See [`History::record`](super::history::History::record).
     pub fan_in: usize,
+    /// The bytes that its steps' handlers have allocated.
+    pub grown: usize,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
@@ -131,6 +133,7 @@ impl<M: Model> Page<M> {
             apart: Vec::new(),
             apart_bytes: 0,
             fan_in: 0,
+            grown: 0,
             open: 0,
             earliest: Key::MAX,
             may_prolong_run: false,
@@ -246,6 +249,7 @@ impl<M: Model> Page<M> {
             + room(&self.observations)
             + room(&self.saved)
             + self.apart_bytes
+            + self.grown
     }
 
     /// Gives back all the room of a page that has been [wiped](Self::wipe).
@@ -264,7 +268,7 @@ impl<M: Model> Page<M> {
         empty(&mut self.observations);
         empty(&mut self.saved);
         self.apart.clear();
-        (self.apart_bytes, self.fan_in) = (0, 0);
+        (self.apart_bytes, self.fan_in, self.grown) = (0, 0, 0);
         self.may_prolong_run = false;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }

@@ -77,7 +77,11 @@ impl<M: Model> Turn<'_, M> {
         if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope)? {
             return Ok(Some(envelope.key.next()));
         }
-        match self.execute(&envelope, Certainty::Safe) {
+        let verdict = self.execute(&envelope, Certainty::Safe);
+        if self.worker.budget.is_in_window() {
+            self.worker.budget.spend_in_window(1);
+        }
+        match verdict {
             Ok(()) => {
                 self.worker.ledger.totals.count(&envelope);
                 self.note_real_sends();

@@ -14,6 +14,10 @@ pub(crate) struct SavingTime {
     /// How many snapshots were not timed since the last that was, and how many are not to be.
     skipped: u32,
     to_skip: u32,
+    /// The time and the bytes of the large ones that were timed, and the bytes of those that are yet to be charged at that pace.
+    large_time: Duration,
+    large_bytes: u64,
+    uncharged: u64,
 }
 
 impl SavingTime {
@@ -24,9 +28,24 @@ impl SavingTime {
         let bytes = save();
         match started {
             Some((clock, start)) => self.note_sample(clock, start, bytes),
-            None => self.skipped = self.skipped.saturating_add(1),
+            None if bytes < SMALL => self.skipped = self.skipped.saturating_add(1),
+            None => self.note_untimed(bytes),
         }
         bytes
+    }
+
+    /// Takes note of a large snapshot among small ones. Until the pace is known, all are timed.
+    #[cold]
+    fn note_untimed(&mut self, bytes: usize) {
+        (self.uncharged, self.to_skip) = (self.uncharged + bytes as u64, 0);
+        self.charge_by_bytes();
+    }
+
+    fn charge_by_bytes(&mut self) {
+        if self.large_bytes > 0 {
+            self.total +=
+                self.large_time.mul_f64(std::mem::take(&mut self.uncharged) as f64 / self.large_bytes as f64);
+        }
     }
 
     #[cold]
@@ -36,6 +55,10 @@ impl SavingTime {
         // A small snapshot that took long was interrupted, and stands for no others.
         let typical = time.min(Duration::from_micros(2));
         self.total += time + typical * std::mem::take(&mut self.skipped);
-        self.to_skip = if bytes < SMALL { SAMPLE - 1 } else { 0 };
+        if bytes >= SMALL {
+            (self.large_time, self.large_bytes) = (self.large_time + time, self.large_bytes + bytes as u64);
+            self.charge_by_bytes();
+        }
+        self.to_skip = if bytes < SMALL && self.uncharged == 0 { SAMPLE - 1 } else { 0 };
     }
 }

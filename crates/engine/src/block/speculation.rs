@@ -3,11 +3,11 @@
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Event, Model};
 
-use super::history::ROOM_IN_A_QUEUE;
+use super::history::{ROOM_IN_A_QUEUE, first_undone_by};
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
-use super::{Block, Quota, Spent, Turn, Workspace};
+use super::{Block, Spent, Turn, Workspace};
 use crate::Malformed;
 
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
@@ -15,6 +15,9 @@ const STORM_RATION: usize = 32;
 
 /// A block weighs its history after so much work, in events. Saving a large state counts as many, and so does sending much.
 const WEIGHING: usize = 8;
+
+/// So does a handler that allocates so many bytes.
+const BYTES_PER_EVENT: usize = 256;
 
 /// An event that sends no more than this is never undone for lack of room.
 const FEW_SENDS: usize = 64;
@@ -27,12 +30,10 @@ const COPIES_OF_A_SEND: usize = 3;
 const FREE_SAVING: usize = 256;
 const REPAYMENT: usize = 32;
 
-impl Quota {
-    /// The work that a block owes after saving one state that took so much `work`.
-    #[inline(always)]
-    pub(super) fn debt_for_saving(&self, work: usize) -> usize {
-        if self.limits_saving { REPAYMENT * work.saturating_sub(FREE_SAVING) } else { 0 }
-    }
+/// The work that a block owes after saving one state that took so much `work`.
+#[inline(always)]
+pub(super) fn debt_for_saving(work: usize) -> usize {
+    REPAYMENT * work.saturating_sub(FREE_SAVING)
 }
 
 impl<M: Model> Turn<'_, M> {
@@ -52,8 +53,9 @@ impl<M: Model> Turn<'_, M> {
     /// Speculates until the worker's count of work reaches `end`.
     #[inline(never)]
     fn speculate_until(&mut self, end: usize) {
-        let mut next_weighing = 0;
-        while self.worker.work < end && self.block.saving_debt == 0 {
+        let (mut next_weighing, is_guess) = (0, !self.plan.mode.ahead().is_certain);
+        self.worker.budget.begin(self.plan.event_time);
+        while self.worker.work < end && self.block.saving_debt == 0 && !self.worker.budget.has_overrun() {
             if self.block.calendar.is_crowded(self.block.quota.memory) {
                 self.worker.activity.memory_stalls +=
                     u64::from(self.block.calendar.earliest() < self.plan.mode.ahead().limit);
@@ -68,7 +70,11 @@ impl<M: Model> Turn<'_, M> {
                 next_weighing = self.worker.work + WEIGHING;
             }
             let Some(envelope) = self.pop_unless_ended() else { return };
+            let before = self.worker.work;
             self.run_speculative_event(envelope);
+            if is_guess {
+                self.worker.budget.spend(self.worker.work - before);
+            }
         }
     }
 
@@ -86,8 +92,7 @@ impl<M: Model> Turn<'_, M> {
             return None;
         }
         // Of two events with one key, one was sent on a wrong guess. They would undo each other until it is cancelled.
-        // Two wake-ups may both be right, and the second then waits until it is safe.
-        if (envelope.key.is_on_link() || envelope.key.is_wake_up())
+        if envelope.key.is_on_link()
             && block.history.has_step_at(&block.lps[block.index(envelope.to)], envelope.key)
         {
             block.calendar.push(&envelope);
@@ -114,11 +119,17 @@ impl<M: Model> Turn<'_, M> {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
         self.worker.work += work;
-        block.saving_debt += block.quota.debt_for_saving(work);
+        block.saving_debt += debt_for_saving(work);
         self.worker.activity.speculated +=
             u64::from(!self.plan.mode.ahead().is_certain && !envelope.key.is_wake_up());
 
-        if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
+        let held = self.bytes_beside_sends();
+        let verdict = self.execute(&envelope, Certainty::Speculative);
+        if let Ok(grown @ 1..) = usize::try_from(self.bytes_beside_sends() - held) {
+            self.block.history.charge(grown);
+            self.worker.work += grown / BYTES_PER_EVENT;
+        }
+        if let Err(reason) = verdict {
             return self.suspend(envelope, Some(before), reason);
         }
         // If the run ended before this event, the real events that it sends would keep it going.
@@ -141,6 +152,13 @@ impl<M: Model> Turn<'_, M> {
         }
     }
 
+    /// A reading of the meter that leaves out the list of sends, which the history counts itself.
+    #[inline(always)]
+    fn bytes_beside_sends(&self) -> i64 {
+        let Workspace { budget, effects, .. } = &*self.worker;
+        budget.bytes() - (effects.sends.capacity() * size_of::<Envelope<M::Event>>()) as i64
+    }
+
     /// Whether the history would charge more for the last event's sends alone than the block may hold.
     #[cold]
     fn sends_exceed_quota(&self) -> bool {
@@ -154,16 +172,13 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Rids an LP of its history before a safe event: what came later is undone, and the rest is final.
-    /// Returns false if the LP is suspended, and has kept the event, or if that is a wake-up which it has had.
+    /// Returns false if the LP is suspended, and has kept the event.
     #[inline(never)]
     pub(super) fn settle(&mut self, envelope: Envelope<M::Event>) -> Result<bool, Malformed> {
         // A second copy would undo the first, for which no state may have been saved.
-        if self.block.history.has_step_at(&self.block.lps[self.block.index(envelope.to)], envelope.key) {
-            return if envelope.key.is_wake_up() {
-                Ok(false)
-            } else {
-                Err(Malformed::Repeated(envelope.key))
-            };
+        let lp = &self.block.lps[self.block.index(envelope.to)];
+        if !envelope.key.is_wake_up() && self.block.history.has_step_at(lp, envelope.key) {
+            return Err(Malformed::Repeated(envelope.key));
         }
         let may_run = self.check_straggler(envelope);
         if may_run {
@@ -186,7 +201,7 @@ impl<M: Model> Turn<'_, M> {
 
     #[inline(never)]
     fn roll_back_for(&mut self, envelope: Envelope<M::Event>) -> bool {
-        self.roll_back(envelope.to, envelope.key, Cause::Straggler);
+        self.roll_back(envelope.to, first_undone_by(envelope.key), Cause::Straggler);
         self.coast_forward(envelope.to);
         let last = self.block.history.step(self.block.lps[self.block.index(envelope.to)].mark);
         let is_suspended = last.is_some_and(|last| matches!(last.status, Status::Failed | Status::Deferred));

@@ -15,6 +15,10 @@ pub(super) struct Tentative<M: Model> {
     /// How many events it has run, and after how many it next weighs what it holds.
     pub processed: u64,
     pub next_weighing: u64,
+    /// The bytes of its copy, and all that it has allocated since.
+    pub held: i64,
+    /// None of the events that it has yet to finish is before this.
+    pub reached: Key,
     /// Whether it runs no more events in this window.
     pub has_stopped: bool,
 }

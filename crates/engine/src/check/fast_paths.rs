@@ -58,7 +58,8 @@ fn blame<M: Model>(model: &M, options: &Options, mut wrong: Time) -> Diagnostic 
         *if is_right { &mut right } else { &mut wrong } = middle;
     }
     let expected = by_reference(model, wrong);
-    let is_header = by_worker(model, &Options { is_cautious: true, ..options.clone() }, wrong) != expected;
+    let tuning = Tuning { skips_handlers: false, ..options.tuning };
+    let is_header = by_worker(model, &Options { tuning, ..options.clone() }, wrong) != expected;
     let mut diagnostic =
         Diagnostic::between_events("(the events up to that time)", right, &reason(is_header));
     if let Some((expected, found)) = expected.zip(by_worker(model, options, wrong))

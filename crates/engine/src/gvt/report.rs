@@ -48,7 +48,7 @@ impl Report {
         processed: 0,
         rolled_back: 0,
         frame_bytes: 0,
-        pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0 },
+        pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0, rests_until: 0 },
         window: WindowReport::EMPTY,
     };
 
@@ -89,9 +89,17 @@ pub struct Pace {
     pub waited: u64,
     /// The events that the busiest worker of each of a host's rounds has committed, added up since the last GVT.
     pub busiest: u64,
+    /// Nobody is to guess until `elapsed` has reached this, because guesses have overrun their budget. A worker counts it
+    /// from its own report.
+    pub rests_until: u64,
 }
 
 impl Pace {
+    #[inline]
+    pub(crate) fn is_resting(&self) -> bool {
+        self.elapsed < self.rests_until
+    }
+
     #[inline]
     fn merge(self, other: Self) -> Self {
         Self {
@@ -99,6 +107,7 @@ impl Pace {
             elapsed: self.elapsed.max(other.elapsed),
             waited: self.waited.saturating_add(other.waited),
             busiest: self.busiest.max(other.busiest),
+            rests_until: self.rests_until.max(other.rests_until),
         }
     }
 }

@@ -37,6 +37,8 @@ counts! {
     corrected,
     /// Blocks that were loaded again, because a long window was undone.
     reloads,
+    /// Times that a block left a long window in the middle of a quantum or an event.
+    windows_given_up,
     /// Sent events that were cancelled, within a worker or between two.
     anti_messages,
     /// Sends of undone events that were repeated, and so needed no anti-message.

@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Time};
 pub struct Options {
     /// How far past GVT to run.
     pub optimism: Optimism,
-    /// Whether the model is called only as the reference calls it: by its handler alone, with no hop or `advance`, and by `start`
+    /// Whether the model is called only as the reference calls it: by its handler alone, with no quanta, and by `start`
     /// and `finish` in the order of the LPs. That is slow, and is for passing a failure. It needs [`Optimism::None`].
     pub is_cautious: bool,
     /// The most that a worker may hold for speculation.
@@ -79,6 +79,10 @@ pub struct Tuning {
     pub least_step: usize,
     /// Whether each call that [advances](warpsim_model::Advance) an LP is split at random, to check that this changes nothing.
     pub splits_calls: bool,
+    /// Whether quanta use the model's hops and `advance`. Without them, a check can tell what else is to blame.
+    pub skips_handlers: bool,
+    /// A quantum may have so many late events, however few it began with.
+    pub most_late: usize,
     /// A stage of a quantum has leaders only if it has so many events. Fewer are quicker to sort.
     pub least_lined_up: usize,
     /// The most speculative work that a worker's own blocks do in one round.
@@ -108,6 +112,7 @@ pub struct Tuning {
     /// whenever it can, whether or not that pays.
     pub quiet_rounds: u64,
     /// A round of GVT covers less than the lookahead if its busiest worker would otherwise commit more than this.
+    /// A turn that has done so much leaves the rest of its safe events to the next round.
     pub round_work: u64,
     /// The most virtual time that an epoch's first round covers, while its work is not yet known.
     pub first_stride: Time,
@@ -125,6 +130,8 @@ impl Default for Tuning {
             safe_stretch: 16_384,
             least_step: 64,
             splits_calls: false,
+            skips_handlers: true,
+            most_late: 1 << 21,
             least_lined_up: 16,
             speculation: 4096,
             solo_round: 48,

@@ -35,6 +35,8 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
+    /// About how many nanoseconds of a worker the run has taken for each event that stands.
+    pub event_time: u64,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// Whether parcels may leave before the round ends, as they may unless they could overtake an anti-message, or

@@ -3,7 +3,8 @@
 //! A stretch is no longer than the model's least delay, to which every send is held. So no LP can affect another within
 //! it, and each LP has the very events, in the very order, that it has when all go by their keys.
 
-use std::collections::BTreeMap;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use warpsim_model::kernel::{Envelope, Key};
 use warpsim_model::{Event, LpId, Model, Time, prefetch_one};
@@ -13,11 +14,15 @@ use super::queue::TICK_PS;
 use crate::Diagnostic;
 use crate::execution::Process;
 use crate::fetch::{anticipate, fetch_head, fetch_lp};
+use crate::order::{Earliest, compare};
 
 /// How many events ahead to fetch what an LP points to. The LP is fetched twice as far ahead, and the event three times.
 const AHEAD: usize = 8;
 /// The first pass of the sort deals into so many bins at most, which all stay in the cache.
 const BINS: usize = 2048;
+/// After so many events that an LP has scheduled within the stretch, the rest of its turn is put off, and then run in order. It may
+/// be an endless storm that lies past another LP's failure.
+const MOST_OWN: u64 = 1 << 12;
 
 /// An event, with its LP and its time, which spare the sort a look at it.
 type Ticket<'e, E> = ((LpId, u32), &'e Envelope<E>);
@@ -36,19 +41,29 @@ impl<M: Model> Sequential<'_, M> {
         let pages = self.queue.take_before(end);
         let tickets = sort(&pages, now, self.lps.len());
         let mut failure: Option<(Key, Box<Diagnostic>)> = None;
-        // What the LP whose turn it is has scheduled for itself within the stretch. Two wake-ups may have one key.
-        let mut own = BTreeMap::<(Key, u64), Envelope<M::Event>>::new();
-        let (mut place, mut serial) = (0, 0);
+        // What the LP whose turn it is has scheduled for itself within the stretch.
+        let (mut own, mut place) = (BinaryHeap::<Earliest<M::Event>>::new(), 0);
+        let (mut put_off, mut streak) = (BinaryHeap::new(), 0);
         loop {
+            if place == tickets.len() {
+                own.append(&mut put_off);
+            }
             let next = tickets.get(place).map(|&(_, next)| next);
             let is_first =
-                |own: &Envelope<_>| next.is_none_or(|next| next.to != own.to || own.key < next.key);
+                |own: &Envelope<_>| next.is_none_or(|next| next.to != own.to || compare(own, next).is_lt());
             let scheduled =
-                own.first_entry().filter(|entry| is_first(entry.get())).map(|entry| entry.remove());
+                own.peek_mut().filter(|first| is_first(&first.0)).map(|first| PeekMut::pop(first).0);
             let Some(envelope) = scheduled.as_ref().or(next) else { break };
             place += usize::from(scheduled.is_none());
+            streak = if scheduled.is_some() { streak + 1 } else { 0 };
+            if streak > MOST_OWN && place < tickets.len() {
+                let rest = tickets[place..].iter().map(|&(_, it)| it).take_while(|it| it.to == envelope.to);
+                place += rest.clone().count();
+                put_off.extend(rest.chain([envelope]).copied().map(Earliest).chain(own.drain()));
+                continue;
+            }
             self.fetch_for(&tickets[place..]);
-            if failure.as_ref().is_some_and(|&(key, _)| key < envelope.key) {
+            if failure.as_ref().is_some_and(|&(key, _)| key <= envelope.key) {
                 continue;
             }
             if let Err(diagnostic) = self.happen(envelope, Process::handle) {
@@ -58,8 +73,7 @@ impl<M: Model> Sequential<'_, M> {
             self.apply_effects(|queue, sent| match sent.key.time() < end {
                 true => {
                     assert!(sent.to == envelope.to, "an event has beaten the least delay");
-                    serial += 1;
-                    own.insert((sent.key, serial), *sent);
+                    own.push(Earliest(*sent));
                 }
                 false => queue.push(*sent),
             });
@@ -86,7 +100,7 @@ impl<M: Model> Sequential<'_, M> {
 }
 
 /// Puts events that are due from `now` on in the order of their LPs, and each LP's in the order of their keys.
-fn sort<E>(pages: &[Vec<Envelope<E>>], now: Time, lps: usize) -> Vec<Ticket<'_, E>> {
+fn sort<E: Event>(pages: &[Vec<Envelope<E>>], now: Time, lps: usize) -> Vec<Ticket<'_, E>> {
     let mut unsorted = Vec::with_capacity(pages.iter().map(Vec::len).sum());
     for page in pages {
         unsorted.extend(page.iter().map(|it| ((it.to, (it.key.time() - now).0 as u32), it)));
@@ -108,7 +122,7 @@ fn sort<E>(pages: &[Vec<Envelope<E>>], now: Time, lps: usize) -> Vec<Ticket<'_, 
         start = end;
     }
     for tied in tickets.chunk_by_mut(|(a, _), (b, _)| a == b) {
-        tied.sort_unstable_by_key(|(_, envelope)| envelope.key);
+        tied.sort_unstable_by(|(_, one), (_, other)| compare(one, other));
     }
     tickets
 }

@@ -266,6 +266,6 @@ impl<'m, M: Model> Sequential<'m, M> {
 }
 
 #[inline(always)]
-fn enqueue<E: Copy>(queue: &mut EventQueue<E>, envelope: &Envelope<E>) {
+fn enqueue<E: Event>(queue: &mut EventQueue<E>, envelope: &Envelope<E>) {
     queue.push(*envelope);
 }

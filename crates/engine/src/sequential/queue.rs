@@ -4,10 +4,13 @@
 //! a nanosecond comes. Those of the next few microseconds are on a timing wheel, and later ones in a map.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use warpsim_model::kernel::{Envelope, Key};
+use serde::Serialize;
+use warpsim_model::kernel::Envelope;
 use warpsim_model::{Time, prefetch_at};
+
+use crate::order::{Earliest, compare, sort_twins};
 
 pub(super) const TICK_PS: u64 = 1024;
 /// The ticks in one turn of the wheel.
@@ -21,7 +24,7 @@ pub(super) struct EventQueue<E> {
     tick: u64,
     /// What had come for this tick when it began, the earliest last; and what has come since.
     sorted: Vec<Envelope<E>>,
-    since: BTreeMap<Key, Envelope<E>>,
+    since: BinaryHeap<Earliest<E>>,
     /// By tick, modulo [`SLOTS`]: the events that were due within a turn when they came. There is a bit for each slot
     /// that has any.
     wheel: Box<[Vec<Envelope<E>>; SLOTS]>,
@@ -34,12 +37,12 @@ pub(super) struct EventQueue<E> {
     spare: Vec<Vec<Envelope<E>>>,
 }
 
-impl<E> EventQueue<E> {
+impl<E: Serialize> EventQueue<E> {
     pub fn new() -> Self {
         Self {
             tick: 0,
             sorted: Vec::new(),
-            since: BTreeMap::new(),
+            since: BinaryHeap::new(),
             wheel: Box::new([const { Vec::new() }; SLOTS]),
             occupied: [0; SLOTS / 64],
             full: Box::new([const { Vec::new() }; SLOTS]),
@@ -70,10 +73,7 @@ impl<E> EventQueue<E> {
     #[inline(never)]
     fn push_off_wheel(&mut self, tick: u64, envelope: Envelope<E>) {
         if tick == self.tick {
-            if let Some(twin) = self.since.insert(envelope.key, envelope) {
-                assert!(twin.key.is_wake_up(), "two events have one key");
-                self.sorted.insert(self.sorted.partition_point(|other| other.key > twin.key), twin);
-            }
+            self.since.push(Earliest(envelope));
         } else {
             assert!(tick > self.tick, "time went backwards");
             self.later.entry(tick).or_default().push(envelope);
@@ -94,8 +94,8 @@ impl<E> EventQueue<E> {
 
     #[inline(never)]
     fn pop_from_either(&mut self) -> Option<Envelope<E>> {
-        let (&rival, _) = self.since.first_key_value()?;
-        self.sorted.pop_if(|first| first.key < rival).or_else(|| Some(self.since.pop_first()?.1))
+        let Earliest(rival) = self.since.peek()?;
+        self.sorted.pop_if(|first| compare(first, rival).is_lt()).or_else(|| Some(self.since.pop()?.0))
     }
 
     /// Sorts the events of the next tick that has any.
@@ -110,12 +110,13 @@ impl<E> EventQueue<E> {
             self.recycle([list]);
         }
         self.sorted.sort_unstable_by_key(|envelope| Reverse(envelope.key));
+        sort_twins(&mut self.sorted);
     }
 
     /// Takes all events before `end`, in no particular order. That is where a later tick begins, and no event may come
     /// for a time before it afterwards.
     pub fn take_before(&mut self, end: Time) -> Vec<Vec<Envelope<E>>> {
-        let since = std::mem::take(&mut self.since).into_values().collect();
+        let since = self.since.drain().map(|it| it.0).collect();
         let mut lists = vec![std::mem::take(&mut self.sorted), since];
         while let Some(tick) = self.next_tick().filter(|&tick| tick < end.0 / TICK_PS) {
             let (last, earlier) = self.take_tick(tick);
@@ -172,7 +173,7 @@ impl<E> EventQueue<E> {
     /// All its events, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
         let lists = self.wheel.iter().chain(self.full.iter().flatten()).chain(self.later.values());
-        lists.chain([&self.sorted]).flatten().chain(self.since.values())
+        lists.chain([&self.sorted]).flatten().chain(self.since.iter().map(|it| &it.0))
     }
 }
 
@@ -180,6 +181,7 @@ impl<E> EventQueue<E> {
 mod tests {
     use std::collections::BTreeSet;
 
+    use warpsim_model::kernel::Key;
     use warpsim_model::{LpId, Random};
 
     use super::*;

@@ -121,6 +121,7 @@ impl Coordinator {
                 bucket_length: Time::ZERO,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
+                event_time: 0,
                 gvt_rounds: 0,
                 may_send_early: false,
                 senders: Vec::new(),
@@ -195,8 +196,14 @@ impl Coordinator {
                     self.ahead.is_certain && host.gvt() >= self.safe && self.work >= self.enough_work;
                 let is_one_round =
                     self.plan.mode.long_window().is_some_and(|window| window.is_between_blocks);
-                let is_done =
-                    host.gvt() >= self.goal || host.gvt() <= self.reached || is_busy || is_one_round;
+                // A turn that had too many safe events may be in a storm that lies past another host's bug.
+                let has_yielded =
+                    !matches!(self.plan.mode, Mode::LongWindow(_)) && host.floor < self.plan.horizon;
+                let is_done = host.gvt() >= self.goal
+                    || host.gvt() <= self.reached
+                    || is_busy
+                    || is_one_round
+                    || has_yielded;
                 self.reached = host.gvt();
                 if is_done && !exchange.is_waiting() {
                     // The report says how far the host has run.
@@ -267,6 +274,7 @@ impl Coordinator {
     fn may_open_long_window(&self, run: &Report) -> bool {
         self.long_windows.is_due()
             && !run.window.is_restless
+            && !run.pace.is_resting()
             && !self.window.is_open()
             && matches!(self.plan.mode, Mode::Plain(_))
             && self.stride.span() == self.lookahead()
@@ -351,6 +359,9 @@ impl Coordinator {
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
+        if round.pace.rests_until > 0 {
+            pace.rests_until = pace.rests_until.max(pace.elapsed.saturating_add(round.pace.rests_until));
+        }
         let (time, is_typical) = (pace.elapsed - before, self.plan.mode.is_routine());
         let is_serial = self.solo_work.is_some() || self.sharing.gains_little();
         if !self.is_always_solo() {
@@ -376,6 +387,10 @@ impl Coordinator {
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
         (self.pace.busiest, self.work) = (0, 0);
+        self.pace.rests_until = self.pace.rests_until.max(run.pace.rests_until);
+        let standing = run.processed.saturating_sub(run.rolled_back);
+        self.plan.event_time =
+            run.pace.elapsed.saturating_mul(run.pace.workers.into()).checked_div(standing).unwrap_or(0);
         self.ahead.is_certain = self.is_conservative && least_delay == Time::ZERO;
         self.stride.adapt(run, self.lookahead(), least_delay);
         self.span = self.span_in_step(run.gvt().time());
@@ -424,6 +439,7 @@ impl Coordinator {
             true => horizon(gvt, self.host_lookahead).min(plan.barrier),
             // A replay is proven only of what really happens. A wrong guess could send another host something earlier.
             false if self.exchange.is_some() && self.long_windows.proven > gvt => Key::ZERO,
+            false if self.pace.is_resting() => Key::ZERO,
             false => self.window.limit(gvt, self.safe).min(plan.barrier),
         };
         self.ahead.limit =

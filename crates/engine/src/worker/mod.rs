@@ -19,6 +19,7 @@ mod balancer;
 mod choice;
 mod coordinator;
 mod export;
+mod failure;
 mod link;
 mod long_window;
 mod pool;
@@ -29,6 +30,7 @@ mod stride;
 mod transport;
 mod window;
 
+use std::panic::{self, AssertUnwindSafe};
 use std::time::{Duration, Instant};
 
 pub use crate::round::activity::Activity;
@@ -40,6 +42,7 @@ pub use crate::round::scheduler::Demand;
 use crate::round::scheduler::{Access, Closing, Participant};
 use coordinator::Coordinator;
 use export::Coders;
+pub use failure::BadInput;
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
@@ -48,11 +51,15 @@ use warpsim_model::kernel::{Key, Rows};
 use warpsim_model::{FastPaths, LpId, Model, Output, Time};
 
 pub use crate::block::FastPathFailure;
+pub use crate::block::budget::Meter;
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Pace, Report};
 use crate::panics::silence_model_panics;
-use crate::{Diagnostic, Ledger, Malformed, Profile, Traffic};
+use crate::{Diagnostic, Ledger, Profile, Traffic};
+
+/// A turn may do so much safe work, however short rounds are to be.
+const LEAST_TURN: u64 = 64;
 
 /// Has what is allocated from now on come from a worker's arena, and from one of its zones if that is given.
 pub type EnterArena<'p> = &'p dyn Fn(usize, Option<usize>);
@@ -152,18 +159,6 @@ pub enum Outcome<S> {
     Halted(Option<Diagnostic>),
 }
 
-/// A corrupt frame or checkpoint, or a fast path that has failed. The epoch can't go on.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum BadInput {
-    #[error("another host sent {0}")]
-    Frame(#[from] Malformed),
-    #[error(transparent)]
-    Checkpoint(#[from] Damaged),
-    #[error(transparent)]
-    FastPath(#[from] FastPathFailure),
-}
-
 impl<'p, M: Model> Worker<'p, M> {
     /// The pool's worker number `me`. If the epoch resumes from a checkpoint, `origin` has at least the
     /// shards that overlap [its blocks](crate::partition::HostPlan::blocks).
@@ -196,6 +191,21 @@ impl<'p, M: Model> Worker<'p, M> {
 
     /// Does the next stretch of work: its own, or any worker's if it `may_steal`.
     pub fn step(
+        &mut self,
+        transport: &mut impl Transport,
+        may_steal: bool,
+    ) -> Result<Step<M::Statistics>, BadInput> {
+        panic::catch_unwind(AssertUnwindSafe(|| self.take_step(transport, may_steal))).unwrap_or_else(
+            |panic| {
+                Err(failure::doubt_panic(self.pool, &mut self.participant)
+                    .unwrap_or_else(|| panic::resume_unwind(panic))
+                    .into())
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn take_step(
         &mut self,
         transport: &mut impl Transport,
         may_steal: bool,
@@ -325,7 +335,11 @@ impl<'p, M: Model> Worker<'p, M> {
                     }
                     None
                 }
-                (Work::SafeEvents, _) if !turn.run_safe_events()? => Some(work),
+                (Work::SafeEvents, _) if !turn.run_safe_events()? => {
+                    // The rest may be a storm that lies past the run's first bug, which only the end of a round can show.
+                    let most = pool.setup.tuning.round_work.max(LEAST_TURN);
+                    (turn.worker.work - self.turn_began < most as usize).then_some(work)
+                }
                 (Work::SafeEvents, _) => turn.is_optimistic().then_some(Work::Fossils),
                 (Work::Fossils, _) => {
                     turn.collect_fossils();
@@ -398,7 +412,7 @@ impl<'p, M: Model> Worker<'p, M> {
             return Ok(Step::Worked(Work::Messaging));
         }
         self.spare_mailbox = Some(std::mem::take(output.mail.unsorted()));
-        let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
+        let Workspace { ledger, activity, last_real, budget, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
         let (committed, processed, rolled_back) =
             (ledger.totals.events(), activity.processed, activity.rolled_back);
@@ -406,12 +420,14 @@ impl<'p, M: Model> Worker<'p, M> {
             &mut self.reported,
             Report { committed, processed, rolled_back, ..Report::EMPTY },
         );
+        let [waited, rests_until] =
+            [&mut self.waited, &mut budget.rest].map(|time| std::mem::take(time).as_nanos() as u64);
         output.report = output.report.merge(Report {
             last_real: *last_real,
             committed: committed.wrapping_sub(before.committed),
             processed: processed - before.processed,
             rolled_back: rolled_back - before.rolled_back,
-            pace: Pace { waited: std::mem::take(&mut self.waited).as_nanos() as u64, ..Pace::default() },
+            pace: Pace { waited, rests_until, ..Pace::default() },
             ..Report::EMPTY
         });
         if !self.participant.finish() {
@@ -511,6 +527,11 @@ impl<'p, M: Model> Worker<'p, M> {
     /// Lends the worker a clock, with which to steer the window and to measure its [saving time](Self::take_saving_time).
     pub fn set_clock(&mut self, clock: fn() -> Instant) {
         self.workspace.saving_time.clock = Some(clock);
+    }
+
+    /// Lends the worker a meter, with which to hold its guesses to their budget.
+    pub fn set_meter(&mut self, meter: Meter) {
+        self.workspace.budget.meter = meter;
     }
 
     /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that owns

@@ -76,6 +76,14 @@ pub enum Situation {
     ReusedKey,
     FailedFastPath,
     FailedFinish,
+    // Only the wild ones reach these.
+    SlowGuess,
+    LargeGuess,
+    UnreadableGuess,
+    WindowGivenUp,
+    /// An endless storm was safe by lookahead, and lay past a real bug.
+    StormAfterBug,
+    Errands,
 }
 
 /// How many seeds reached each situation that was looked for.
@@ -121,6 +129,7 @@ impl Coverage {
         self.note(Situation::Advance, witness.advanced);
         self.note(Situation::Lanes, witness.dealt);
         self.note(Situation::ReusedKey, witness.reused_key);
+        self.note(Situation::Errands, witness.had_errands);
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -8,6 +8,8 @@ use crate::dice::{Dice, EXTRAS_STREAM};
 
 /// The seeds that draw these. All others have hops and counted credits, and nothing more.
 pub const SEEDS: Range<u64> = 1 << 38..1 << 39;
+/// Those of them that have a [`Mishap`], and may have errands.
+pub const WILD_SEEDS: Range<u64> = 3 << 37..1 << 39;
 
 #[derive(Debug, Default)]
 pub struct Extras {
@@ -20,8 +22,27 @@ pub struct Extras {
     /// Whether a client that misses an acknowledgement, as it does only on a wrong guess, sends a packet or a credit with a
     /// key that another has.
     pub reuses_keys: bool,
+    /// What such a client does otherwise.
+    pub mishap: Option<Mishap>,
+    /// Whether an endless storm begins just after a real bug.
+    pub has_storm_after_bug: bool,
+    /// Whether LPs ask for several wake-ups at one instant, of several kinds.
+    pub has_errands: bool,
     /// What fails, in one call of so many.
     flaw: Option<(Flaw, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mishap {
+    // An endless storm of such calls.
+    Slow,
+    Large,
+    // One of these that can't be read back.
+    Packet,
+    Credit,
+    Alarm,
+    Packed,
+    State,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,7 +72,7 @@ impl Extras {
         }
         let random = &mut Random::new(seed, EXTRAS_STREAM);
         let flaw = random.pick(&[&OF_DESIGNS[..], &OF_FAST_PATHS].concat());
-        Self {
+        let tame = Self {
             has_hops: random.chance(0.5),
             counts_credits: random.chance(0.7),
             advances: random.chance(0.7),
@@ -60,7 +81,25 @@ impl Extras {
             has_layers: random.chance(0.25) && flaw != Flaw::Lookahead,
             reuses_keys: random.chance(0.5),
             flaw: random.chance(0.5).then(|| (flaw, random.pick(&[3, 20, 100]))),
+            ..Self::default()
+        };
+        if !WILD_SEEDS.contains(&seed) {
+            return tame;
         }
+        use Mishap::{Alarm, Credit, Large, Packed, Packet, Slow, State};
+        let mishap = random.pick(&[Slow, Slow, Large, Large, Packet, Credit, Alarm, Packed, State]);
+        Self {
+            mishap: Some(mishap),
+            has_storm_after_bug: mishap == Large,
+            // `advance` is given no wake-ups.
+            has_errands: !tame.advances,
+            flaw: None,
+            ..tame
+        }
+    }
+
+    pub fn has_unreadable_guesses(&self) -> bool {
+        self.mishap.is_some_and(|mishap| !matches!(mishap, Mishap::Slow | Mishap::Large))
     }
 
     /// Whether a call that is told from others by this `number` has the `flaw`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{
-    Activity, BadInput, Checkpoint, Demand, FastPathFailure, Outcome, Pool, Step, Worker,
+    Activity, Checkpoint, Demand, FastPathFailure, Options, Outcome, Pool, Step, Worker,
 };
 use warpsim_model::kernel::Rows;
 use warpsim_model::{Random, Time};
@@ -17,6 +17,7 @@ use crate::network::{Access, Port};
 use crate::progress::Progress;
 use crate::setup::{Setup, Timing};
 use crate::tangle::Tangle;
+use crate::tangle::mishap::METER;
 
 /// A worker that misses this many rounds has been away for long.
 const LONG_ABSENCE: u64 = 32;
@@ -26,6 +27,7 @@ pub struct Host<'m> {
     workers: Vec<Process<'m>>,
     pub port: Port,
     timing: Timing,
+    options: Options,
     /// The time of the cut at which workers stop.
     until: Option<Time>,
     /// How many rounds have opened, and for whom the last did.
@@ -64,7 +66,8 @@ impl<'m> Host<'m> {
             if let Some(origin) = &mut origin {
                 origin.shards.retain(|shard| plan.blocks[me].iter().any(|lps| shard.overlaps(lps)));
             }
-            let (worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal });
+            let (mut worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal });
+            worker.set_meter(METER);
             Process { worker, state, last_round: 0, holds_stolen_task: false }
         };
         Self {
@@ -72,6 +75,7 @@ impl<'m> Host<'m> {
             workers: (0..plan.workers()).map(process).collect(),
             port: Port::default(),
             timing: setup.timing,
+            options: setup.options_of(plan.rank),
             until: setup.options.until.map(|until| until.max(from.map_or(Time::ZERO, |from| from.time))),
             rounds: 0,
             demand: Demand::Everyone,
@@ -104,8 +108,10 @@ impl<'m> Host<'m> {
         let before = worker.activity();
         let mut transport = Access { port: &mut self.port, timing: &self.timing, random };
         let step = match worker.step(&mut transport, *may_steal) {
-            Err(BadInput::FastPath(failure)) => return Some(Err(failure)),
-            step => step.unwrap(),
+            Err(error) => {
+                return Some(Err(error.in_doubt(&self.options).unwrap_or_else(|| panic!("{error}"))));
+            }
+            Ok(step) => step,
         };
         let after = worker.activity();
         let bounded = |it: Activity| it.processed - it.speculated + it.in_long_windows;

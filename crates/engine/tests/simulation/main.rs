@@ -77,6 +77,19 @@ fn no_optional_method_and_no_key_that_is_reused_on_a_wrong_guess_changes_how_a_r
 }
 
 #[test]
+fn wrong_guesses_keep_to_their_budget_and_no_wake_up_is_lost_or_out_of_order() {
+    let (first, seeds) = (extras::WILD_SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
+    if number_in("WARPSIM_SEED").is_none() {
+        let (coverage, failures) = try_seeds(first..first + seeds / 5);
+        println!("{coverage}");
+        assert_eq!(failures, [0; 0], "replay one with WARPSIM_SEED");
+        if seeds >= DEFAULT_SEEDS {
+            coverage.assert_complete(Situation::SlowGuess..=Situation::Errands);
+        }
+    }
+}
+
+#[test]
 fn hosts_may_differ_in_their_optimism() {
     let (first, seeds) = (layering::MIXED_SEEDS.start, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
     if number_in("WARPSIM_SEED").is_none() {

@@ -112,6 +112,13 @@ impl Setup {
         are_alone
     }
 
+    /// Makes the limits small, so that a storm soon reaches them.
+    pub fn prepare_for_storms(&mut self) {
+        let Options { memory, tuning, .. } = &mut self.options;
+        (*memory, tuning.round_work, tuning.most_late) =
+            (Bytes(memory.0.min(64 << 10)), tuning.round_work.min(256), 2048);
+    }
+
     /// Has a lone host soon merge its blocks as for one worker, and cut them again.
     pub fn favour_merging(&mut self, random: &mut Random) {
         (self.shape, self.grid) = (ClusterShape::even(1, 2 + random.index(6)), Grid::new(1));

@@ -13,6 +13,7 @@ use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM, WINDOW_STREAM}
 use crate::extras;
 use crate::layering::MIXED_SEEDS;
 use crate::setup::Setup;
+use crate::tangle::mishap::{Costs, ENDLESS, LARGE_CALL};
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
 /// After this many epochs, the next is left to finish.
@@ -112,6 +113,9 @@ impl Trial {
             let size = self.random.size(3);
             (setup.options.tuning.splits_calls, setup.options.tuning.least_lined_up) = (size == 1, size);
         }
+        if model.extras.mishap.is_some() {
+            setup.prepare_for_storms();
+        }
         if is_cautious {
             (setup.options.optimism, setup.options.is_cautious) = (Optimism::None, true);
         }
@@ -136,7 +140,9 @@ impl Trial {
                     assert!(!is_cautious, "a cautious run took a fast path");
                     let is_real = self.expected.is_err() && self.end <= time;
                     assert!(
-                        is_real || model.extras.has_flawed_fast_path(),
+                        is_real
+                            || model.extras.has_flawed_fast_path()
+                            || model.extras.has_unreadable_guesses(),
                         "a sound fast path failed by {time}"
                     );
                     self.coverage.note(Situation::FailedFastPath, true);
@@ -174,6 +180,7 @@ impl Trial {
             setup.options.optimism != Optimism::None || keeps_history || activity.rolled_back == 0,
             "it went back unasked"
         );
+        self.check_costs(&model, &setup, activity.windows_given_up > 0);
         self.coverage.note_activity(&activity);
         if has_only_long_windows && is_over && self.expected.is_ok() {
             self.coverage.note_long_windows(&activity, setup.shape.hosts() > 1);
@@ -181,6 +188,29 @@ impl Trial {
         cluster.note_situations(&mut self.coverage);
         self.coverage.note_witness(&model.witness());
         is_over
+    }
+
+    /// Whatever a wrong guess does, memory and the wait for GVT stay within their budgets.
+    fn check_costs(&mut self, model: &Tangle, setup: &Setup, has_given_window_up: bool) {
+        let Costs { slow_calls, peak_bytes, longest_storm } = model.witness().costs;
+        assert!(longest_storm < ENDLESS, "a storm was never stopped");
+        assert!(model.extras.mishap.is_some() || !has_given_window_up, "a sound window was given up");
+        // After a real bug, a client may lapse in a safe event.
+        if self.expected.is_ok() {
+            let workers = setup.shape.workers.iter().sum::<usize>() as u64;
+            // A call can't be stopped once it has begun, and may be repeated to restore a state.
+            assert!(slow_calls <= 2 * workers, "{workers} workers made {slow_calls} slow guesses");
+            let most = 2 * setup.options.memory.0 * workers + LARGE_CALL * model.layout().len() as u64;
+            assert!(peak_bytes <= most, "guesses took {peak_bytes} bytes, and may take {most}");
+        }
+        self.coverage.note(Situation::SlowGuess, self.expected.is_ok() && slow_calls > 0);
+        self.coverage.note(Situation::LargeGuess, self.expected.is_ok() && peak_bytes > 0);
+        self.coverage.note(
+            Situation::UnreadableGuess,
+            model.extras.has_unreadable_guesses() && model.witness().has_lapsed,
+        );
+        self.coverage.note(Situation::WindowGivenUp, has_given_window_up);
+        self.coverage.note(Situation::StormAfterBug, self.expected.is_err() && longest_storm > 256);
     }
 
     fn check_ledger(&mut self, ledger: &Ledger<()>, all_rows: &Rows, witness: &Witness) {

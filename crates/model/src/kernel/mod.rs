@@ -21,7 +21,7 @@ pub use buckets::{Buckets, Contents, Item, RING, STAGES, list_of, lists_of};
 pub use early::{Counter, EarlyCredits};
 pub use effects::{Counters, Effects};
 pub(crate) use lists::{TRAP, UNFILED};
-pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event};
+pub use narrow::{Address, Arrival, Narrow, REACH, Refund, credit_event, decode, has_decoding_panicked};
 pub(crate) use narrow::{LazyKey, packet_event};
 pub use places::{Places, SWITCHES, stage_of};
 pub use products::Products;
@@ -42,7 +42,7 @@ pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
 pub use crate::statistics::{DeferredRows, first_start};
 pub use crate::table::ColumnKind;
-pub use crate::wires::group::{until, wake_up};
+pub use crate::wires::group::until;
 pub use crate::wires::packets::{PacketRoom, packets};
 pub use crate::wires::{try_hop, wires, wires_of};
 

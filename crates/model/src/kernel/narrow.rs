@@ -4,6 +4,8 @@
 //! two events tie. A narrow event has only the low bits of its time, and whoever holds it knows a *base*: a time
 //! that is less than [`REACH`] before it. Anything that does not fit stays in an [`Envelope`].
 
+use std::cell::Cell;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{Credit, Envelope, Event, Header, Key, LpId, Time};
@@ -251,13 +253,42 @@ impl Narrow for Refund {
 
 #[inline(always)]
 pub(crate) fn packet_event<E: Event>(port: u16, header: &Header) -> E {
-    E::from_packet(port, header).expect("`send_packet` needs `Event::from_packet`")
+    decode(
+        #[inline(always)]
+        || E::from_packet(port, header).expect("`send_packet` needs `Event::from_packet`"),
+    )
 }
 
 /// A credit as the model's own event.
 #[inline(always)]
 pub fn credit_event<E: Event>(credit: Credit) -> E {
-    E::from_credit(credit).expect("a model that sends credits needs `Event::from_credit`")
+    decode(
+        #[inline(always)]
+        || E::from_credit(credit).expect("a model that sends credits needs `Event::from_credit`"),
+    )
+}
+
+thread_local! {
+    static DECODING_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has `read` make an event from a narrow form. It costs nothing unless that panics.
+#[inline(always)]
+pub fn decode<E>(read: impl FnOnce() -> E) -> E {
+    struct Blame;
+    impl Drop for Blame {
+        fn drop(&mut self) {
+            DECODING_PANICKED.set(true);
+        }
+    }
+    let (blame, event) = (Blame, read());
+    std::mem::forget(blame);
+    event
+}
+
+/// Whether the panic that has just been caught began in [`decode`].
+pub fn has_decoding_panicked() -> bool {
+    DECODING_PANICKED.take()
 }
 
 const _: () = assert!(size_of::<Arrival>() == 40 && size_of::<Refund>() == 12);

@@ -69,12 +69,6 @@ pub fn until(through: Time, end: Key) -> Until {
     Until { through, end }
 }
 
-/// The key of the wake-up that stands for all that some groups hold from a `time` on.
-#[inline]
-pub fn wake_up(time: Time, lp: LpId) -> Key {
-    Key::ZERO.wake_up(time, lp)
-}
-
 impl Until {
     /// The last time at which a packet that comes to this `port` belongs to the call.
     #[inline(always)]

@@ -2,6 +2,7 @@
 
 pub(crate) mod load;
 pub(crate) mod memory_gauge;
+pub(crate) mod meter;
 pub(crate) mod starvation;
 pub(crate) mod time_breakdown;
 pub(crate) mod timeline;

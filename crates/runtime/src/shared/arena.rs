@@ -38,6 +38,15 @@ const SMALL_LIST: usize = 3;
 /// What `dlmalloc` puts before an allocation. A zone leaves room for that, so that the next stretch can be allocated.
 const HEADER: usize = 2 * size_of::<usize>();
 
+thread_local! {
+    static ALLOCATED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// The bytes that this thread has taken from all arenas, less those that it has given back.
+pub(crate) fn allocated_bytes() -> i64 {
+    ALLOCATED.get()
+}
+
 /// The standard library's lock works only within a process, so this one spins. It is contended only when one
 /// worker frees what another allocated, just as that one allocates.
 pub(super) struct Arena {
@@ -124,6 +133,7 @@ impl Arena {
         let pointer = change(&mut heap);
         if !pointer.is_null() {
             self.used.store(self.used.load(Relaxed) + new - old, Relaxed);
+            ALLOCATED.set(ALLOCATED.get() + new as i64 - old as i64);
         }
         pointer
     }

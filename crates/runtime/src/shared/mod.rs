@@ -15,6 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+pub(crate) use arena::allocated_bytes;
 pub(crate) use checkpoint_request::CheckpointRequest;
 pub(crate) use futex::{Futex, Sleep};
 pub(crate) use granules::{AddressSpace, COLLAPSE, GRANULE, Pages, shared_slice};

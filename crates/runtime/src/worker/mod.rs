@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
-use warpsim_engine::worker::{BadInput, Demand, Optimism, Outcome, Pool, Step, Work, Worker};
-use warpsim_engine::{Ledger, Malformed, catch_engine_panics, catch_hook_panics, on_poisoned_lock};
+use warpsim_engine::worker::{Demand, Outcome, Pool, Step, Work, Worker};
+use warpsim_engine::{Ledger, catch_engine_panics, catch_hook_panics, on_poisoned_lock};
 use warpsim_model::{Bytes, Model, Random};
 
 use crate::metrics::load;
 use crate::metrics::memory_gauge::MemoryGauge;
+use crate::metrics::meter::METER;
 use crate::metrics::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::metrics::timeline::{Steps, Timeline};
 use crate::pool::control::{self, ToHost, WorkerConfig, WorkerMessage};
@@ -121,6 +122,7 @@ impl Template {
                 let mut worker = Worker::new(model, pool, me, origin.take());
                 worker.set_arenas(&enter_arena);
                 worker.set_clock(Instant::now);
+                worker.set_meter(METER);
                 Box::new(Seat {
                     config,
                     region,
@@ -202,15 +204,9 @@ impl<M: Model> Seat<'_, M> {
         let mut may_steal = false;
         loop {
             let step = self.worker.step(&mut self.transport, may_steal || self.waiter.steals_at_once());
-            let step = step.or_else(|error| match error {
-                BadInput::FastPath(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
-                // A wrong guess may have sent an event that is due too early, or that can't be unpacked.
-                BadInput::Frame(Malformed::Time(key) | Malformed::Event(key))
-                    if self.config.options.optimism != Optimism::None =>
-                {
-                    self.fail(&WorkerMessage::FastPathFailed(key.time()))
-                }
-                _ => self.fail(&WorkerMessage::Failed(error.to_string())),
+            let step = step.or_else(|error| match error.in_doubt(&self.config.options) {
+                Some(failure) => self.fail(&WorkerMessage::FastPathFailed(failure.0)),
+                None => self.fail(&WorkerMessage::Failed(error.to_string())),
             });
             match step? {
                 Step::Worked(work) => self.record_work(work)?,

@@ -25,6 +25,7 @@ use warpsim_model::kernel::{
 };
 use warpsim_model::{Event, LpId, Time};
 
+use crate::order::{compare, sort_twins};
 use crate::round::options::Tuning;
 
 /// The most events that one insertion may move, and that one removal may move or look through.
@@ -217,7 +218,8 @@ impl<E: Event> Calendar<E> {
         if is_behind {
             self.census.count_early();
             let start = self.current.len().saturating_sub(MOST_MOVED);
-            let place = start + self.current[start..].partition_point(|other| other.key > envelope.key);
+            let place =
+                start + self.current[start..].partition_point(|other| compare(other, &envelope).is_gt());
             if place > start || self.current.len() < MOST_MOVED {
                 return self.current.insert(place, envelope);
             }
@@ -297,7 +299,7 @@ impl<E: Event> Calendar<E> {
     /// Whether the current list's first event is the earliest of all, and before `limit`.
     #[inline]
     fn is_ready(&self, limit: Key) -> bool {
-        self.current.last().is_some_and(|first| first.key < limit && first.key <= self.first_outlier)
+        self.current.last().is_some_and(|first| first.key < limit && first.key < self.first_outlier)
     }
 
     /// Puts the earliest event first in the current list, if it is before `limit`.
@@ -315,8 +317,11 @@ impl<E: Event> Calendar<E> {
         let key = self.first_outlier;
         if key < limit && !self.is_ready(limit) {
             self.move_to(self.next_bucket.max(self.bucket_of(key) + 1));
-            let outlier = self.remove_outlier(key);
-            self.current.extend(outlier);
+            let later = self.current.partition_point(|other| other.key > key);
+            while let Some(outlier) = self.remove_outlier(key) {
+                self.current.push(outlier);
+            }
+            sort_twins(&mut self.current[later..]);
         }
         self.is_ready(limit)
     }
@@ -335,6 +340,7 @@ impl<E: Event> Calendar<E> {
         let ranks = unsorted.iter().map(|envelope| (envelope.key.time().0 - base.0) * self.time_scale);
         let tickets = sorter.sort(ranks, std::iter::empty(), |place| unsorted[place as usize].key);
         self.current.extend(tickets.iter().rev().map(|ticket| unsorted[ticket.place as usize]));
+        sort_twins(&mut self.current);
         unsorted.clear();
     }
 

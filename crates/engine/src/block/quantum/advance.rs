@@ -158,6 +158,7 @@ impl<M: Model> Run<'_, M> {
             Some((group, _)) => group.advance(model, &mut process.state, packets, until, cx)?,
             None => advancer.advance(&mut process.state, packets, until.through, cx)?,
         }
+        self.spend(1 + span.len());
         (span.start, self.call.effects.is_advancing) = (span.end - packets.len(), false);
         if self.call.effects.quantum.needs_attention {
             self.attend_to_advance(lp)?;

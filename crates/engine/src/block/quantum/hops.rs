@@ -65,6 +65,7 @@ impl<M: Model> Hops<M> for Streak<'_, '_, M> {
                 true => run.hop_until::<true>(ready, &hop),
                 false => run.hop_until::<false>(ready, &hop),
             };
+            run.spend(BATCH);
             if verdict.is_err() || ready == end || run.call.effects.quantum.needs_attention {
                 break verdict;
             }

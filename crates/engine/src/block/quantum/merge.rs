@@ -22,10 +22,9 @@ impl<M: Model> Run<'_, M> {
         }
         loop {
             match (catch_in_loop(|| self.run_rest()), self.running) {
-                (Ok(Ok(())), _) => return,
-                (_, Running::Hop) => return self.abandon(),
-                (Ok(Err(reason)), _) => self.fail(&reason),
-                (Err(why), _) => panic!("{why}"),
+                (Some(Ok(())), _) => return,
+                (None, _) | (_, Running::Hop) => return self.abandon(),
+                (Some(Err(reason)), _) => self.fail(&reason),
             }
         }
     }

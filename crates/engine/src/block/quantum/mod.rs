@@ -11,7 +11,8 @@
 //!    A model may have a tighter loop of its own for [hops], or may [advance] each LP through the whole quantum.
 //! 4. What was sent to other blocks is put in the mail.
 //!
-//! Nothing here is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
+//! No safe quantum is ever undone, so a handler's failure is a real bug. Any other is a [`FastPathFailure`](super::FastPathFailure).
+//! Only a [long window](super::long_window) is undone, as a whole, and its quanta spend the worker's [budget](super::budget).
 
 mod advance;
 mod credits;
@@ -22,6 +23,7 @@ mod leaders;
 mod merge;
 mod order;
 mod run;
+mod twins;
 
 use order::Order;
 use run::{Run, Running};
@@ -43,6 +45,8 @@ const WARM_BYTES: u64 = 1 << 20;
 const BYTES_AN_EVENT: u64 = 40;
 /// With more events than this for each LP, too few are leaders.
 const MOST_LINED_UP: usize = 2;
+/// Each event of a quantum may lead to so many late ones, besides [those that any may have](crate::worker::Tuning::most_late).
+const LATE_FOR_EACH: usize = 16;
 /// A wake-up stands for the work of about so many events.
 const WAKE_UP_WORK: usize = 2;
 
@@ -70,7 +74,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     pub(super) fn run_quantum(&mut self, horizon: Key) -> Taken {
         let has_history = self.block.has_history();
-        if has_history && !self.block.calendar.is_staged() {
+        if self.setup.is_cautious || has_history && !self.block.calendar.is_staged() {
             return Taken::Open;
         }
         let taken = self.block.calendar.begin_quantum(horizon, self.plan.horizon.time());
@@ -111,7 +115,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline(always)]
     pub(super) fn may_advance(&self, stage: Option<usize>, limit: Key) -> bool {
         let due = &self.worker.quantum_room.due;
-        !self.setup.is_cautious
+        self.setup.tuning.skips_handlers
             && stage.is_some()
             && limit == Key::at(limit.time())
             && due.events.len() + due.arrivals.len() <= Stub::PLACES
@@ -174,12 +178,11 @@ impl<M: Model> Turn<'_, M> {
     fn run_events(&mut self, stage: Option<usize>, limit: Key, is_cold: bool, weight: u32) {
         let advancer = self.model.fast_paths().advancer().filter(|_| self.may_advance(stage, limit));
         let may_group = advancer.is_some() && !self.block.has_history() && self.block.suspended.is_empty();
-        let Workspace { quantum_room, effects, ledger, last_real, lookaheads, .. } = self.worker;
+        let Workspace { quantum_room, effects, ledger, last_real, lookaheads, budget, .. } = self.worker;
         let QuantumRoom { due, sorter, turns, late, unusual, notes, lineup, ways, .. } = quantum_room;
         let (block, calendar) = (&mut *self.block.lps, &mut self.block.calendar);
         let (spacing, events) = (calendar.spacing(), due.events.len() + due.arrivals.len());
         let end_of_ring = calendar.swap_buckets(&mut effects.quantum);
-        let is_fast = !self.setup.is_cautious;
         let has_leaders = stage.is_some_and(|stage| {
             let range = self.setup.tuning.least_lined_up..=MOST_LINED_UP * calendar.places().count(stage);
             stage != SWITCHES && self.model.fast_paths().advancer().is_none() && range.contains(&events)
@@ -226,7 +229,7 @@ impl<M: Model> Turn<'_, M> {
             late,
             unusual,
             limit,
-            has_hops: is_fast && stage.is_none_or(|stage| stage == SWITCHES),
+            has_hops: self.setup.tuning.skips_handlers && stage.is_none_or(|stage| stage == SWITCHES),
             ways,
             is_cold,
             leaders,
@@ -239,6 +242,10 @@ impl<M: Model> Turn<'_, M> {
             alarms: 0,
             totals: &mut ledger.totals,
             recalled: 0,
+            ordered_twins: Key::MAX,
+            is_guess: budget.is_in_window(),
+            budget,
+            most_events: self.setup.tuning.most_late + LATE_FOR_EACH * events,
             bug: None,
         };
         match advancer {

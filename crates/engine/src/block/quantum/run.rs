@@ -5,9 +5,10 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use warpsim_model::kernel::{self, Arrival, Call, Envelope, Key, Narrow};
-use warpsim_model::{Event, Impossible, LpId, Model};
+use warpsim_model::{Event, Impossible, LpId, Model, impossible};
 
 use super::order::Order;
+use crate::block::budget::Budget;
 use crate::block::calendar::sorting::Ticket;
 use crate::block::quantum_room::{Late, Ways};
 use crate::block::{Bug, FastPathFailure, Lp};
@@ -20,7 +21,7 @@ use crate::{Diagnostic, Totals};
 /// Which event is running.
 #[derive(Clone, Copy)]
 pub(super) enum Running {
-    /// That of the ticket in hand, in a streak of hops.
+    /// That of the ticket in hand, in a streak of hops. No handler is to blame for a failure then.
     Hop,
     /// The one at this place.
     At(u32),
@@ -61,6 +62,13 @@ pub(super) struct Run<'a, M: Model> {
     pub totals: &'a mut Totals,
     /// How many of the events are counted otherwise: credits that were recalled.
     pub recalled: usize,
+    /// The key of the last wake-up that has had its [twins](super::twins) put in order.
+    pub ordered_twins: Key,
+    /// Whether it is part of a long window, and so spends the `budget`.
+    pub is_guess: bool,
+    pub budget: &'a mut Budget,
+    /// It is abandoned if its envelopes, with the late ones, come to more than so many.
+    pub most_events: usize,
     /// The earliest failure so far.
     pub bug: Option<(Key, Bug)>,
 }
@@ -85,6 +93,7 @@ impl<M: Model> Run<'_, M> {
             (self.call.effects.quantum.alarm.is_some(), self.tickets[self.in_hand].place);
         self.running = Running::At(place);
         self.handle(place, &CurrentEvent::installed().marker())?;
+        self.spend(1);
         let quantum = &mut self.call.effects.quantum;
         quantum.handlers_run += 1;
         quantum.needs_attention |= quantum.alarm.is_some() != had_alarm;
@@ -118,7 +127,14 @@ impl<M: Model> Run<'_, M> {
 
     #[inline(always)]
     pub fn handle_envelope(&mut self, place: u32, note_event: &impl Fn(Key, LpId)) -> Result<(), Impossible> {
-        let envelope @ &Envelope { key, to, ref event } = &self.events[place as usize - self.arrivals.len()];
+        let index = place as usize - self.arrivals.len();
+        if let key = self.events[index].key
+            && key.is_wake_up()
+            && key != self.ordered_twins
+        {
+            self.order_twins(key, place);
+        }
+        let envelope @ &Envelope { key, to, ref event } = &self.events[index];
         if let Some(number) = event.as_alarm() {
             return self.handle_alarm(Envelope { key, to, event: number }, note_event);
         }
@@ -158,14 +174,24 @@ impl<M: Model> Run<'_, M> {
         }
     }
 
+    /// Follows a call of the model's that stood for so many `events`.
+    #[inline(always)]
+    pub fn spend(&mut self, events: usize) {
+        if self.is_guess {
+            self.budget.spend_in_window(events);
+        }
+    }
+
     /// Deals with the sends of the running event that were not routine, and with the credits that it recalled.
     #[inline(always)]
     pub fn attend(&mut self) -> Result<(), Impossible> {
+        self.spend(1);
         if self.call.effects.quantum.needs_attention { self.attend_to_some() } else { Ok(()) }
     }
 
     #[inline(never)]
     fn attend_to_some(&mut self) -> Result<(), Impossible> {
+        self.check_for_storm()?;
         let (lp, effects) = (self.running_event().to, &mut *self.call.effects);
         effects.quantum.needs_attention = false;
         // Nearly always the LP has just set a short timer.
@@ -191,12 +217,24 @@ impl<M: Model> Run<'_, M> {
     /// The same for a call that has advanced an LP.
     #[inline(never)]
     pub fn attend_to_advance(&mut self, lp: LpId) -> Result<(), Impossible> {
+        self.check_for_storm()?;
         let effects = &mut *self.call.effects;
         effects.quantum.needs_attention = false;
         for (sent, time) in effects.sends.iter().zip(effects.departures.drain(..)) {
             self.lookaheads.check_one(self.call.model, (lp, time), sent)?;
         }
         self.sort_out_effects();
+        Ok(())
+    }
+
+    /// A storm of late events may never end, and may lie past the run's first bug. A quantum can't pause to find that out.
+    #[inline(always)]
+    fn check_for_storm(&mut self) -> Result<(), Impossible> {
+        if self.events.len() > self.most_events {
+            std::hint::cold_path();
+            self.running = Running::Hop;
+            return Err(impossible!("a quantum has too many late events"));
+        }
         Ok(())
     }
 
@@ -230,7 +268,7 @@ impl<M: Model> Run<'_, M> {
         self.events.push(envelope);
     }
 
-    /// After a failure in a hop, or in advancing an LP. The handler might have failed otherwise, or not at all, and no state is kept
+    /// After any failure but a handler's. The handler might have failed otherwise, or not at all, and no state is kept
     /// to try it on. So GVT must not pass any of these events.
     #[cold]
     pub fn abandon(&mut self) {
@@ -288,7 +326,8 @@ impl<M: Model> Run<'_, M> {
 
 #[inline(always)]
 fn widen_alarm<E: Event>(alarm: Envelope<u32>) -> Envelope<E> {
-    alarm.map(|number| E::from_alarm(number).expect("`Event::as_alarm` needs `Event::from_alarm`"))
+    let read = |number| E::from_alarm(number).expect("`Event::as_alarm` needs `Event::from_alarm`");
+    alarm.map(|number| kernel::decode(|| read(number)))
 }
 
 /// Makes an event happen at one of the LPs from `first_lp` on.

@@ -3,19 +3,40 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Event, Header, Packed, Portable};
 
+/// No packet has so many hops, and no alarm so many rings. Nor is a credit worth nothing, or a request the very last.
+pub const UNREADABLE: u8 = u8::MAX;
+
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 pub enum Message {
-    Token { hops: u8, stamp: u64, padding: Padding },
+    Token {
+        hops: u8,
+        stamp: u64,
+        padding: Padding,
+    },
     Request(u32),
-    Acknowledgement { request: u32, stamp: u64 },
+    Acknowledgement {
+        request: u32,
+        stamp: u64,
+    },
     Deadline(u32),
     Timer,
     Alarm(u8),
-    Greeting { stamp: u64 },
-    Fuse { is_maintenance: bool },
+    Greeting {
+        stamp: u64,
+    },
+    Fuse {
+        is_maintenance: bool,
+    },
     Credit(Credit),
-    Packet { port: u16, hops: u8, stamp: u64 },
+    Packet {
+        port: u16,
+        hops: u8,
+        stamp: u64,
+    },
     WakeUp,
+    /// A wake-up of one of several kinds.
+    Errand(u8),
+    Storm,
 }
 
 impl Event for Message {
@@ -30,6 +51,8 @@ impl Event for Message {
             | Self::Acknowledgement { .. }
             | Self::Credit(_)
             | Self::WakeUp
+            | Self::Errand(_)
+            | Self::Storm
             | Self::Packet { .. } => false,
         }
     }
@@ -39,11 +62,15 @@ impl Event for Message {
     }
 
     fn from_credit(credit: Credit) -> Option<Self> {
-        Some(Self::Credit(credit))
+        (credit.amount() > 0).then_some(Self::Credit(credit))
     }
 
     fn from_packet(port: u16, &[hops, .., low, high]: &Header) -> Option<Self> {
-        Some(Self::Packet { port, hops: hops as u8, stamp: Packed::join(low, high) })
+        (hops != u32::from(UNREADABLE)).then_some(Self::Packet {
+            port,
+            hops: hops as u8,
+            stamp: Packed::join(low, high),
+        })
     }
 
     fn as_packet(&self) -> Option<(u16, Header)> {
@@ -64,7 +91,7 @@ impl Event for Message {
     }
 
     fn from_alarm(rings: u32) -> Option<Self> {
-        Some(Self::Alarm(rings as u8))
+        (rings != u32::from(UNREADABLE)).then_some(Self::Alarm(rings as u8))
     }
 
     /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
@@ -82,7 +109,7 @@ impl Event for Message {
 
     fn unpack(packed: &Packed) -> Option<Self> {
         match (packed.form, packed.fields) {
-            (0, [request, ..]) => Some(Self::Request(request)),
+            (0, [request, ..]) => (request < u32::MAX).then_some(Self::Request(request)),
             (1, [low, high, ..]) => Some(Self::Greeting { stamp: Packed::join(low, high) }),
             (2, [hops, low, high, ..]) => {
                 Some(Self::Token { hops: hops as u8, stamp: Packed::join(low, high), padding: Padding(0) })

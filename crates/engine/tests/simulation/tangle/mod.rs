@@ -7,6 +7,7 @@
 
 mod advance;
 mod message;
+pub mod mishap;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -20,6 +21,7 @@ use warpsim_model::{
 
 use self::advance::Advancer;
 use self::message::{Message, Padding, header};
+use self::mishap::{Costs, Lapse};
 use crate::design::Design;
 use crate::dice::Dice;
 use crate::extras::{Extras, Flaw};
@@ -61,6 +63,9 @@ pub struct Witness {
     pub advanced: bool,
     pub dealt: bool,
     pub reused_key: bool,
+    pub has_lapsed: bool,
+    pub costs: Costs,
+    pub had_errands: bool,
 }
 
 /// The first of the ports, one for each wallet, at which all LPs hear from this one. The last LPs have none.
@@ -89,6 +94,7 @@ pub struct Node {
     chores: BTreeSet<Time>,
     /// When the packet and the credit that followed its last request arrive.
     slot: Time,
+    lapse: Option<Lapse>,
 }
 
 impl Node {
@@ -165,6 +171,9 @@ impl Tangle {
                 if self.extras.has_chores && dice.chance(0.4) {
                     self.add_chore(node, &mut dice, cx);
                 }
+                if self.extras.has_errands {
+                    self.ask_for_errands(&mut dice, cx);
+                }
                 if dice.chance(self.design.packets) {
                     self.send_packet(node, hops.min(6), &mut cx.wires());
                 }
@@ -184,6 +193,16 @@ impl Tangle {
                 node.acknowledged += 1;
                 ensure!(request == node.acknowledged, "request {request} was acknowledged out of turn");
                 self.request(node, &mut dice, cx);
+            }
+            Message::Deadline(request) if self.extras.mishap.is_some() && node.acknowledged < request => {
+                self.lapse(node, self.extras.mishap.unwrap(), &mut dice, cx);
+            }
+            Message::Storm => return self.rage(node, &mut dice, cx),
+            Message::Errand(kind) => {
+                self.witness().had_errands = true;
+                if kind == 0 {
+                    self.send_token(node, 0, &mut dice, cx);
+                }
             }
             Message::Deadline(request) if self.extras.reuses_keys && node.acknowledged < request => {
                 self.witness().reused_key = true;
@@ -296,6 +315,13 @@ impl Tangle {
         }
     }
 
+    /// Asks for wake-ups at the next edge of a clock, as other events of the LP may. Their number and their order both show.
+    fn ask_for_errands(&self, dice: &mut Random, cx: &mut Context<Self>) {
+        let period = (self.design.period.0 >> dice.pick(&[0, 0, 3])).max(1);
+        let edge = Time((cx.now().0 / period + 1) * period);
+        (0..dice.below(4)).for_each(|_| cx.wake_at(edge, Message::Errand(dice.below(3) as u8)));
+    }
+
     fn set_alarm(&self, rings: u8, dice: &mut Random, cx: &mut Context<Self>) {
         let delay = Time(self.design.delay(cx.me(), cx.me(), dice).0 >> dice.below(8));
         cx.schedule(delay, Message::Alarm(rings));
@@ -338,6 +364,7 @@ impl Model for Tangle {
             numbered: 0,
             chores: BTreeSet::new(),
             slot: Time::ZERO,
+            lapse: None,
             ballast: vec![u64::MAX; dice.index(design.ballast + 1)],
             server: design.destination(me, dice),
             revivals_left: dice.pick(&[0, 1, 3]),
@@ -357,6 +384,14 @@ impl Model for Tangle {
         }
         for fuse in design.fuses.iter().filter(|fuse| fuse.lp == me) {
             cx.schedule(fuse.time, Message::Fuse { is_maintenance: fuse.is_maintenance });
+        }
+        // No run gets this far, though lookahead may prove it safe.
+        if let Some(fuse) = design.fuses.iter().find(|fuse| !fuse.is_maintenance)
+            && self.extras.has_storm_after_bug
+            && fuse.lp != me
+            && dice.chance(0.2)
+        {
+            cx.schedule(fuse.time + Time(1), Message::Storm);
         }
         node
     }
