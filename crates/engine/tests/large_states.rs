@@ -99,9 +99,9 @@ fn with_worker<T>(model: &Overload, optimism: Optimism, run: impl FnOnce(&mut Wo
 }
 
 /// How many items are saved for each event, if the worker always has time to spare.
-fn saved_per_event(model: &Overload) -> u64 {
+fn saved_per_event(model: &Overload, optimism: Optimism) -> u64 {
     ITEMS_SAVED.set(0);
-    with_worker(model, Optimism::Auto, |worker| {
+    with_worker(model, optimism, |worker| {
         while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
             worker.note_wait(Duration::from_millis(1));
         }
@@ -111,8 +111,19 @@ fn saved_per_event(model: &Overload) -> u64 {
 
 #[test]
 fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
-    let saved_per_event = saved_per_event(&Overload(ARRIVALS));
+    let saved_per_event = saved_per_event(&Overload(ARRIVALS), Optimism::Auto);
     assert!(saved_per_event < 10, "{saved_per_event} items were saved for each event");
+}
+
+#[test]
+fn nor_is_it_under_an_optimism_that_is_set() {
+    for optimism in [Optimism::Unbounded, Optimism::Within(LOOKAHEAD * 3)] {
+        let saved_per_event = saved_per_event(&Overload(4 * ARRIVALS), optimism);
+        assert!(
+            saved_per_event < 10,
+            "under {optimism:?}, {saved_per_event} items were saved for each event"
+        );
+    }
 }
 
 #[test]
@@ -126,7 +137,7 @@ fn nor_does_saving_a_state_of_8_to_64_kib() {
     for kib in [8, 16, 32] {
         let model = Overload((kib << 10) / size_of::<u64>());
         assert_is_not_slowed_down(&model);
-        let saved_per_event = saved_per_event(&model);
+        let saved_per_event = saved_per_event(&model, Optimism::Auto);
         assert!(saved_per_event < 50, "at {kib} KiB, {saved_per_event} items were saved for each event");
     }
 }

@@ -87,7 +87,11 @@ impl<M: Model> Wires<'_, M> {
             #[inline(always)]
             |time| Arrival { header: *header, address: Address::new(time, link.lp(), port) },
             #[inline(always)]
-            |arrival| amend(&mut arrival.header),
+            |arrival| {
+                amend(&mut arrival.header);
+                // It fails here in every engine, even if it is never decoded again. Where it can't fail, it costs nothing.
+                arrival.event::<M::Event>();
+            },
         );
     }
 
@@ -101,7 +105,8 @@ impl<M: Model> Wires<'_, M> {
             delay,
             #[inline(always)]
             |time| Refund::new(time, link.lp(), credit, number),
-            |_| {},
+            #[inline(always)]
+            |refund| _ = refund.event::<M::Event>(),
         );
     }
 

@@ -3,7 +3,7 @@
 //! The block is saved when the window first touches it. It then runs its events as if they were safe, with no history,
 //! but into a ledger of its own. In the round after the verdict, it either hands that ledger over or is loaded again.
 //!
-//! It stops between two quanta once it holds its quota. If it fails in any other way than by a handler's verdict, or spends its
+//! It stops between two quanta once it holds most of its quota. If it fails in any other way than by a handler's verdict, or spends its
 //! [budget](super::budget) within a quantum, it *gives the window up* there and then, which undoes that everywhere.
 
 use warpsim_model::kernel::{Effects, Envelope, Key};
@@ -27,6 +27,8 @@ const EVENTS_PER_BLOCK: usize = 16;
 /// A window's rows may take one part in so many of a block's quota. Their lists grow by doubling, and they are copied twice
 /// on their way out.
 const ROWS_SHARE: u64 = 32;
+/// A block stops between two quanta once it holds this fraction of its quota. So one that grows steadily has its work kept.
+const ENOUGH: [i64; 2] = [3, 4];
 
 impl<M: Model> Block<M> {
     /// Whether a long window has touched it, and it has yet to hear the verdict.
@@ -151,8 +153,7 @@ impl<M: Model> Turn<'_, M> {
         let (enough, mut is_done) = (self.worker.work + self.setup.tuning.safe_stretch, own.has_stopped);
         let (quota, zero) =
             (self.block.quota.memory.min(1 << 60) as i64, self.worker.budget.bytes() - own.held);
-        // There is some slack, so that a block which grows steadily stops between two quanta, and its work is kept.
-        self.worker.budget.set_window(Some(quota + quota / 2 - own.held));
+        self.worker.budget.set_window(Some(quota - own.held));
         own.reached = self.block.calendar.earliest();
         while !is_done && self.worker.work < enough {
             let (horizon, before) = (self.plan.horizon.min(window.end()), self.worker.activity.processed);
@@ -178,7 +179,9 @@ impl<M: Model> Turn<'_, M> {
             if self.block.bug.is_some() || !self.block.suspended.is_empty() {
                 window.end_by(self.block.first_trigger().time());
                 own.has_stopped = true;
-            } else if own.held > quota || self.row_bytes() > self.block.quota.memory / ROWS_SHARE {
+            } else if own.held > quota / ENOUGH[1] * ENOUGH[0]
+                || self.row_bytes() > self.block.quota.memory / ROWS_SHARE
+            {
                 self.worker.activity.memory_stalls += 1;
                 window.end_by(reached.time());
                 own.has_stopped = true;
@@ -186,8 +189,7 @@ impl<M: Model> Turn<'_, M> {
                 own.next_weighing = own.processed + self.setup.tuning.speculation as u64;
                 own.has_stopped = own.processed >= self.setup.tuning.round_work || self.is_over_quota(own);
             }
-            // A wake-up may have twins left.
-            own.reached = own.reached.max(Key::at(reached.time()));
+            own.reached = own.reached.max(reached);
             is_done = own.has_stopped || reached >= horizon;
         }
         self.output.report.window.rounds = self.output.report.window.rounds.max(own.steps);

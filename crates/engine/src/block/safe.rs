@@ -73,9 +73,23 @@ impl<M: Model> Turn<'_, M> {
             return Ok(None);
         }
         *last_real = envelope.key.max(*last_real);
+        let mut next = Some(envelope);
+        while let Some(envelope) = next {
+            self.run_safe_event(envelope)?;
+            next = envelope
+                .key
+                .is_wake_up()
+                .then(|| self.block.calendar.pop_before(envelope.key.next()))
+                .flatten();
+        }
+        Ok(Some(envelope.key.next()))
+    }
+
+    #[inline(always)]
+    fn run_safe_event(&mut self, envelope: Envelope<M::Event>) -> Result<(), Malformed> {
         self.worker.work += 1;
         if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope)? {
-            return Ok(Some(envelope.key.next()));
+            return Ok(());
         }
         let verdict = self.execute(&envelope, Certainty::Safe);
         if self.worker.budget.is_in_window() {
@@ -90,7 +104,7 @@ impl<M: Model> Turn<'_, M> {
             }
             Err(reason) => self.suspend(envelope, None, reason),
         }
-        Ok(Some(envelope.key.next()))
+        Ok(())
     }
 
     pub(super) fn note_safe(&mut self, events: usize) {

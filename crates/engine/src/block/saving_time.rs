@@ -62,3 +62,26 @@ impl SavingTime {
         self.to_skip = if bytes < SMALL && self.uncharged == 0 { SAMPLE - 1 } else { 0 };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::LazyLock;
+
+    use super::*;
+
+    #[test]
+    fn large_snapshots_among_small_ones_are_counted_in_full() {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        thread_local!(static SAVED: Cell<u64> = const { Cell::new(0) });
+        // By this clock a byte takes a nanosecond.
+        let clock = || *START + Duration::from_nanos(SAVED.get());
+        let mut time = SavingTime { clock: Some(clock), ..SavingTime::default() };
+        for nth in 1..10_000 {
+            let bytes = if nth % 20 == 0 { 1 << 20 } else { 100 };
+            time.measure(|| (SAVED.set(SAVED.get() + bytes as u64), bytes).1);
+        }
+        let share = time.total.as_nanos() as f64 / SAVED.get() as f64;
+        assert!((0.99..1.01).contains(&share), "{share}");
+    }
+}

@@ -77,7 +77,7 @@ pub(crate) struct AntiMessage {
     pub to: LpId,
     pub key: Key,
     /// A key on a link is unique only in a correct run: on a wrong guess, a second packet or credit may be sent to the
-    /// same port for the same time. So those are told apart by a hash of the event. Of two equal ones, either will do.
+    /// same port for the same time. So those are told apart by a hash of the event, as are wake-ups. Of two equal ones, either will do.
     pub identity: u64,
 }
 
@@ -88,7 +88,7 @@ impl AntiMessage {
             wire::append(event, &mut bytes);
             BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes)
         };
-        Self { to, key, identity: if key.is_on_link() { hash() } else { 0 } }
+        Self { to, key, identity: if key.is_on_link() || key.is_wake_up() { hash() } else { 0 } }
     }
 }
 

@@ -33,7 +33,7 @@ impl BadInput {
             Self::Frame(Malformed::Time(key)) if options.optimism != Optimism::None => {
                 Some(FastPathFailure(key.time()))
             }
-            // Or one that can't be decoded. So may any quantum, which sends packets without decoding them.
+            // Or one that can't be decoded. So may a fast path, which can send packets without decoding them.
             Self::Frame(Malformed::Event(key)) if !options.is_cautious => Some(FastPathFailure(key.time())),
             _ => None,
         }

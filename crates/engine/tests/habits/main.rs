@@ -3,10 +3,12 @@
 mod advance;
 mod credits;
 mod finishing;
+mod guesses;
 mod host;
 mod losses;
 mod planning;
 mod sharing;
+mod wake_ups;
 mod wires;
 
 use warpsim_engine::Diagnostic;

@@ -85,7 +85,8 @@ impl Tangle {
         dice: &mut Random,
         cx: &mut Context<Self>,
     ) -> Result<(), Impossible> {
-        let (Lapse(calls, bytes, _), costs) = (node.lapse.get_or_insert_default(), &mut self.witness().costs);
+        let (Lapse(calls, bytes, _), mut witness) = (node.lapse.get_or_insert_default(), self.witness());
+        let costs = &mut witness.costs;
         if self.extras.mishap == Some(Mishap::Slow) {
             NANOSECONDS.set(NANOSECONDS.get().wrapping_add(SLOW_CALL));
             costs.slow_calls += 1;
@@ -96,6 +97,7 @@ impl Tangle {
         }
         *calls += 1;
         costs.longest_storm = costs.longest_storm.max(*calls);
+        drop(witness);
         ensure!(*calls < ENDLESS, "nothing has stopped the storm");
         let delay = Time(self.design.seed % 3 * dice.size(4) as u64);
         (0..=self.design.seed / 3 % 2).for_each(|_| cx.schedule(delay, Message::Storm));
