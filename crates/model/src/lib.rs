@@ -100,13 +100,13 @@
 //! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
 //! lookahead halts every run with the same diagnostic, and so does a panic in `start`, `handle`, `tally`,
 //! `finish` or `conclude`. A panic in any other code of the model's, such as `anticipate` or an event's `Hash`, is no
-//! verdict on the design: the run names that code, and ends with exit status 1.
+//! verdict on the design: the run names that code, and ends with exit status 1, unless only a wrong guess led to it.
 //!
 //! At most 4,095 events in a row may take no time, so do all that is due at once in one handler. A run that passes that,
 //! or another [limit](Impossible::limit), also ends with status 1.
 //!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
-//! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
+//! It need not cope: it returns [`Impossible`], panics or runs wild, and the engine works out whether the
 //! guess or the design was wrong. `docs/tutorial-model.md` shows both, in a crate of its own.
 
 // The derive names this crate as a model would.
