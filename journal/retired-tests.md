@@ -57,6 +57,7 @@ Each defect that independent checks have found has a script outside this reposit
 | The three unit tests of the deadline for one file, and that of computing | They moved to the store with the deadline, unchanged but for the calls' names. |
 | Two tests in `renamed_runs.rs` of a copied folder | They demanded that a copy be another run in its store. It is now the same run unless it has a `--run-name`, as the changelog says, and they demand that. The old case is still tested, with that flag. |
 | `a_sweep_names_what_is_unmet_and_a_search_for_saturation_ignores_it` | Only renamed, since `saturate` now finds the most load that meets the expectations. |
+| `a_panic_between_two_handlers_is_blamed_on_no_design_handler_or_machine` | Its panic was in `from_alarm`, and such a stretch is now [run again with care](bugs/guesses-that-do-not-decode.md). It makes the same demands of a panic in `advancer`, and a new test demands the sequential result of the old one. |
 
 ## The later rows, checked independently
 

@@ -136,9 +136,15 @@ fn a_panic_in_a_hook_is_reported_as_that_and_not_as_a_bug_of_the_design() {
 
 #[test]
 fn a_panic_between_two_handlers_is_blamed_on_no_design_handler_or_machine() {
-    let run = Program::habit("panics-in-from-alarm").run("--workers 2 --optimism none");
+    let run = Program::habit("panics-in-advancer").run("--workers 2 --optimism none");
     assert_named(&run, &["the engine panicked", "habits.rs", "butterfingers", "a bug in the program"]);
     assert_eq!(run.stderr.contains("recovering"), !cfg!(debug_assertions), "{}", run.stderr);
+}
+
+#[test]
+fn one_in_a_quantum_that_the_reference_never_meets_changes_no_result() {
+    let game = Program::habit("panics-in-from-alarm");
+    assert_eq!(game.run("--workers 2 --optimism none").result(), game.run("--sequential").result());
 }
 
 #[test]
