@@ -37,8 +37,9 @@ These were reasoned about, and not built.
 
 - The first version gave a window up at one and a half times its quota. Lists grow by doubling and leave their old room behind, so a
   worker took 213 MiB under a limit of 64.
-- Under a limit of 8 MiB, a worker took 13 to 16 MiB more than with no optimism, and may take 16. About 4 of them are the slack of
-  zones and huge pages, so those now need a limit of 16 MiB, and not of 6.
+- Under a limit of 8 MiB, a worker took 13 to 16 MiB more than with no optimism, and may take 16. To do without zones and huge
+  pages below a limit of 16 MiB was no cure: on 33,024 endpoints two workers then took 149 MiB, against 104 with no optimism. So that slack
+  stays, and now and then passes the limit by a little.
 
 ## Limits
 

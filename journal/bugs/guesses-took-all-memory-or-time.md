@@ -9,12 +9,11 @@
 | A handler that took half a second on a wrong guess kept a run of 0.2 s from ending in 60. | Every bound counted events. |
 | Under `--optimism unbounded`, NICs with a backlog made the time quadratic. | Only the default optimism held back after saving a large state. |
 | `run.json` counted that saving as useful events. | A large snapshot that was not timed counted as a small one. |
-| A worker now and then took over twice `--memory 8MiB`. | Zones and huge pages have about 4 MiB of slack. |
 | A storm just after a real bug, and within the lookahead, kept a run from halting. That was only read, and then shown by a test. | A round waits for every turn, and a turn ran all its safe events. The reference did likewise where it runs LP by LP. |
 
-**Fix.** [One budget](../budget-of-speculation.md) for the first three and the last two. Every optimism now pays for its large snapshots, and
+**Fix.** [One budget](../budget-of-speculation.md) for the first three and the last. Every optimism now pays for its large snapshots, and
 those that are not timed are charged by their bytes. The reference puts off an LP that has run 4,096 events of its own in a row.
 
 **Test.** `wrong_guesses_keep_to_their_budget_and_no_wake_up_is_lost_or_out_of_order` in the engine's simulation; the two tests of storms in
 `habits/guesses.rs`; and `nor_is_it_under_an_optimism_that_is_set`. All fail on 0.3.0. `large_snapshots_among_small_ones_are_counted_in_full`
-covers the accounts. The slack has no new test, since it showed only now and then: `storms.rs` holds a worker to twice its limit.
+covers the accounts.

@@ -36,8 +36,8 @@ const CELLS_IN_A_BATCH: usize = 1 << 15;
 const LEAST_PACKED_CELLS: usize = 1 << 16;
 
 /// An arena that grew by whole huge pages would overrun a smaller limit on speculation than this. So would one with
-/// zones, whose free room a block can't use while it speculates. Together they take about 4 MiB.
-const ROOMY: Bytes = Bytes(16 << 20);
+/// zones, whose free room a block can't use while it speculates.
+const ROOMY: Bytes = Bytes(6 << 20);
 
 /// Each worker takes a fault for every page that it first touches, whoever owns it. With so many, huge pages pay in any run.
 const MANY_SEATS: usize = 8;
