@@ -48,4 +48,11 @@ These were reasoned about, and not built.
 
 ## Cost
 
-COST
+Seconds of committed events, in the optimised build with checks, in turn on a crowded machine:
+
+| | 0.3.0 | with the budget |
+| --- | --- | --- |
+| `corvane-19k` with 6 messages, on one worker: safe events | 0.95, 0.76, 0.80 | 0.80, 0.74, 0.70 |
+| `optimism/shared-cluster` on two hosts: nine tenths in long windows | 3.26, 3.40, 3.97 | 3.76, 3.71, 4.13 |
+
+So the safe path's cost can't be told from noise, and a guessed event takes about a tenth longer.

@@ -144,7 +144,9 @@ fn a_panic_between_two_handlers_is_blamed_on_no_design_handler_or_machine() {
 #[test]
 fn one_in_a_quantum_that_the_reference_never_meets_changes_no_result() {
     let game = Program::habit("panics-in-from-alarm");
-    assert_eq!(game.run("--workers 2 --optimism none").result(), game.run("--sequential").result());
+    let run = game.start("--workers 2 --optimism none").finish();
+    assert!(run.stderr.contains("run again with care"), "{}", run.stderr);
+    assert_eq!(run.result(), game.run("--sequential").result());
 }
 
 #[test]
