@@ -10,7 +10,7 @@ simulation lends a made-up one.
 
 | | with a history | in a long window |
 | --- | --- | --- |
-| memory | What a handler allocates is charged to its page of the history, and so to the block's quota. | The block stops between two quanta at three quarters of its quota. At the whole, it gives the window up where it is. |
+| memory | What a handler allocates is charged to its page of the history, and so to the block's quota. | The block stops between two quanta at three quarters of its quota. At the whole, it gives the window up where it is, and the run rests. |
 | time | The worker guesses no more in this round, and the run rests. | The window is given up, and the run rests. |
 | a failure that is not a handler's | The run goes back to a checkpoint, and passes that time with care. | The window is given up. |
 

@@ -36,7 +36,8 @@ impl Default for Meter {
 #[derive(Default)]
 pub(crate) struct Budget {
     pub meter: Meter,
-    /// The meter's last time, and how many nanoseconds each guess may take.
+    /// The meter's time when the stretch began and at its last reading, and how many nanoseconds each guess may take.
+    began: u64,
     read_at: u64,
     allowed: u64,
     /// The nanoseconds and the events of the slice so far.
@@ -52,6 +53,7 @@ impl Budget {
     /// Begins a stretch of guesses, in a run whose events take `event_time` nanoseconds each.
     pub fn begin(&mut self, event_time: u64) {
         self.read_at = (self.meter.time)();
+        self.began = self.read_at;
         self.allowed = event_time.saturating_mul(LENIENCY).max(LEAST_ALLOWED);
     }
 
@@ -103,7 +105,11 @@ impl Budget {
     pub fn spend_in_window(&mut self, events: usize) {
         let Some(ceiling) = self.ceiling else { return };
         self.spend(events);
-        if self.has_overrun() || self.bytes() > ceiling {
+        if self.has_overrun() {
+            give_up();
+        } else if self.bytes() > ceiling {
+            // The next window may well meet the same storm.
+            self.rest += REST * Duration::from_nanos(self.read_at.saturating_sub(self.began));
             give_up();
         }
     }
