@@ -6,14 +6,15 @@ import re
 import shutil
 import tempfile
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import pandas
 
 from .errors import BadInput, Error, ImpossibleState
+from .files import names_in, open_in
 from .program import execute, locate
 from .runs import Run, UnmetExpectation, read_json
 from .scenario import Scenario, StrPath, to_toml
@@ -72,7 +73,7 @@ def run(
             if out is not None or not (is_taken and Path(folder).exists()):
                 raise
         except ImpossibleState as error:
-            error.diagnostic = read_json(Path(folder, "diagnostic.json"))
+            error.diagnostic = read_json(Path(folder), "diagnostic.json")
             raise
         except UnmetExpectation as error:
             error.run = Run(folder)
@@ -149,8 +150,9 @@ def sweep(
     if table["type"] == "dry_run":
         return _forecast(table)
     # The summary is written last, so it is this sweep's if the runs that are read after it are.
-    frame = pandas.read_csv(table["summary"]) if summary else None
-    runs, folders = pandas.read_parquet(table["parquet"]), [row["folder"] for row in table["rows"]]
+    frame = _read_table(pandas.read_csv, Path(table["summary"])) if summary else None
+    runs = _read_table(pandas.read_parquet, Path(table["parquet"]))
+    folders = [row["folder"] for row in table["rows"]]
     if list(runs["folder"]) != folders:
         raise Error(f"another sweep has replaced the table in {out}; give each its own `out`")
     if frame is None:
@@ -232,7 +234,7 @@ def _warn_if_past(run: Run, options: Sequence[str]) -> None:
     for option in options:
         plain = re.sub(r"[\s_]", "", re.sub("[µμ]", "u", option))
         found = re.fullmatch(r"--until=([\d.]+(?:[eE][-+]?\d+)?)([pnum]?)s", plain)
-        if found and any((run.folder / name).exists() for name in ("result.json", "partial.json")):
+        if found and {"result.json", "partial.json"} & set(names_in(run.folder)):
             until = Decimal(found[1]) * 1000 ** ["p", "n", "u", "m", ""].index(found[2])
             result = run.result
             if result.get("until_ps", result["end_time_ps"] + 1) > until:
@@ -240,9 +242,14 @@ def _warn_if_past(run: Run, options: Sequence[str]) -> None:
                 warnings.warn(text, stacklevel=3)
 
 
+def _read_table(read: Callable[[BinaryIO], pandas.DataFrame], path: Path) -> pandas.DataFrame:
+    with open_in(path.parent, path.name) as file:
+        return read(file)
+
+
 def _folder_of(table: pandas.DataFrame) -> Path:
     folder = Path(table.attrs["folder"])
-    if " ".join(run["folder"] for run in read_json(folder / "sweep.json")["runs"]) != table.attrs["runs"]:
+    if " ".join(run["folder"] for run in read_json(folder, "sweep.json")["runs"]) != table.attrs["runs"]:
         raise BadInput(f"{folder} now holds another sweep than this table's; give each its own `out`")
     return folder
 

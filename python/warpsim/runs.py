@@ -6,7 +6,8 @@ from typing import Any
 
 import pandas
 
-from .errors import Error
+from .errors import BadInput, Error
+from .files import names_in, open_in, real_path
 from .scenario import StrPath
 
 
@@ -14,30 +15,31 @@ class Run:
     """A run's folder. Each of its tables is a data frame: `run.links`, `run.messages` and so on."""
 
     def __init__(self, folder: StrPath) -> None:
-        self.folder = Path(folder).resolve()
+        self.folder = real_path(Path(folder))
 
     @property
     def result(self) -> dict[str, Any]:
         """result.json, or partial.json if the run has stopped at `until`."""
-        result, partial = self.folder / "result.json", self.folder / "partial.json"
-        if (self.folder / "estimate.json").exists() and not result.exists():
+        names = names_in(self.folder)
+        if "estimate.json" in names and "result.json" not in names:
             raise Error(f"{self.folder} has a flow estimate, and no result; read its `estimate`")
-        return read_json(partial if partial.exists() and not result.exists() else result)
+        is_partial = "partial.json" in names and "result.json" not in names
+        return read_json(self.folder, "partial.json" if is_partial else "result.json")
 
     @property
     def estimate(self) -> dict[str, Any]:
         """estimate.json, which a run with `fidelity="flow"` has in place of a result."""
-        return read_json(self.folder / "estimate.json")
+        return read_json(self.folder, "estimate.json")
 
     @property
     def account(self) -> dict[str, Any]:
         """run.json: how the simulation went."""
-        return read_json(self.folder / "run.json")
+        return read_json(self.folder, "run.json")
 
     @property
     def tables(self) -> list[str]:
         """The names of its tables."""
-        return sorted(file.stem for file in self.folder.glob("tables/*.parquet"))
+        return sorted(Path(name).stem for name in names_in(self.folder, "tables") if name.endswith(".parquet"))
 
     def __getattr__(self, name: str) -> pandas.DataFrame:
         if name.startswith("_"):
@@ -46,7 +48,14 @@ class Run:
             raise AttributeError(
                 f"the run has no table {name}, only {self.tables}; output.records adds others"
             )
-        return pandas.read_parquet(self.folder / f"tables/{name}.parquet")
+        # A result takes the place of partial.json, which only comes back with a backup, and with its tables.
+        if {"result.json", "partial.json"} <= set(names_in(self.folder)):
+            raise BadInput(
+                f"{self.folder} has a partial.json beside its result, so its tables may be of that earlier result. "
+                "Remove partial.json, and give the run's command with --sequential to make them again"
+            )
+        with open_in(self.folder, f"tables/{name}.parquet") as file:
+            return pandas.read_parquet(file)
 
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *self.tables]
@@ -64,5 +73,6 @@ class UnmetExpectation(Error):
     run: Run | None = None
 
 
-def read_json(file: Path) -> dict[str, Any]:
-    return dict(json.loads(file.read_text(encoding="utf-8")))
+def read_json(folder: Path, name: str) -> dict[str, Any]:
+    with open_in(folder, name) as file:
+        return dict(json.load(file))

@@ -49,7 +49,12 @@ pub fn saved_name(job: &Job) -> String {
     saved_name_by(build_hash().unwrap_or("unknown"), job)
 }
 
-/// The same for any build.
+/// What each of its checkpoint files and pieces has in it, for the same reason.
+pub fn job_mark(job: &Job) -> warpsim_store::JobMark {
+    warpsim_store::JobMark::new(&saved_name(job))
+}
+
+/// The [`saved_name`] of any build.
 pub fn saved_name_by(build: &str, job: &Job) -> String {
     format!("{}-{build}", job.fingerprint())
 }

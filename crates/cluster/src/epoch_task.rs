@@ -394,9 +394,9 @@ async fn store_checkpoints(
         let mut totals = Totals::default();
         shards.iter().for_each(|shard| totals.merge(shard.totals));
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
-        let room = context.buffers.take();
+        let (room, job) = (context.buffers.take(), crate::build::job_mark(&context.settings.job));
         let (file, packing) =
-            (offload(move || DataFile::of_shards_in(room, id, &owners, &shards)).await, began.elapsed());
+            (offload(move || DataFile::of_shards_in(room, job, id, &owners, &shards)).await, began.elapsed());
         replication::replicate(context, &file, &replication::holders_for(context, plan, context.me)).await?;
         let copying = began.elapsed() - packing;
         tracing::info!(%time, bytes = file.bytes().len(), ?pause, ?packing, ?copying, "stored a checkpoint");

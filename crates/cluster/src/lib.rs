@@ -30,7 +30,7 @@ mod storage;
 mod trial;
 
 pub use authority::{admit_start, note_first_launch};
-pub use build::{build_hash, saved_name, saved_name_by, set_source_hash};
+pub use build::{build_hash, job_mark, saved_name, saved_name_by, set_source_hash};
 pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use ending::completion::Completion;
 pub use ending::outcome::{Outcome, Publisher, RunStatistics};

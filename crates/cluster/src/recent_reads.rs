@@ -49,8 +49,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_file_is_read_again_only_after_a_failure_or_a_while() {
-        let (reads, file) =
-            (RecentReads::default(), DataFile::of_rows(PieceRange::empty(EpochId(1), 0).next(), vec![]));
+        let (reads, file) = (
+            RecentReads::default(),
+            DataFile::of_rows(Default::default(), PieceRange::empty(EpochId(1), 0).next(), vec![]),
+        );
         let is_kept = async || reads.get_or_read(file.id(), async { Err(()) }).await.is_ok();
         assert!(!is_kept().await);
         reads.get_or_read(file.id(), async { Ok::<_, ()>(file.clone()) }).await.unwrap();

@@ -297,7 +297,7 @@ pub fn require_claimable(out: &Path, job: &Job) -> Result<(), Failure> {
 }
 
 fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
-    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER, RECEIPTS], VERDICT, BY_PRODUCTS].concat())?;
+    directory::require_own(out)?;
     if has_job(out, job) {
         return Ok(Standing::Claimed);
     }
@@ -322,7 +322,6 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     let found = match own::read(&file) {
         Ok(text) => Some(serde_json::from_slice::<JobFile>(&text).ok()),
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => None,
-        Err(error) if own::is_refusal(&error) => Some(None),
         Err(error) => return Err(error).while_(format_args!("reading {}", file.display())),
     };
     let what = match (found, taken) {
@@ -345,7 +344,9 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
 
 /// One of a run's subfolders whose name the user has taken, for a file or for what looks like a host's.
 pub(crate) fn users_folder(out: &Path, hosts: &[(HostId, PathBuf)]) -> Option<&'static str> {
-    let file = [HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| out.join(name).is_plain_file());
+    let is_no_folder =
+        |path: &Path| fs::metadata(path).map_or_else(|error| own::is_refusal(&error), |it| !it.is_dir());
+    let file = [HOSTS, LAUNCHER, RECEIPTS].into_iter().find(|name| is_no_folder(&out.join(name)));
     file.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS))
 }
 
@@ -398,9 +399,9 @@ fn list_differences(found: &Job, job: &Job) -> String {
 
 /// The job that the folder belongs to. That may be anybody's, so it is refused if it leads to files that are not theirs.
 pub fn job_in(out: &Path) -> io::Result<Job> {
+    fs::enter(out, fs::Owners::Folders);
     let file = own::open(&out.join(JOB))?;
     let (owner, job) = (file.metadata()?.uid(), serde_json::from_str::<Job>(&io::read_to_string(file)?)?);
-    directory::refuse_linked_folders(out)?;
     job.large_files.values().try_for_each(|place| own::require_open_to(owner, place.as_ref()))?;
     Ok(job)
 }
@@ -409,7 +410,7 @@ pub fn job_in(out: &Path) -> io::Result<Job> {
 ///
 /// Stored results outlive an upgrade. Another build of this release is no upgrade but an edit, whose author wants new ones.
 pub fn job_of_another_release(out: &Path) -> Option<Job> {
-    directory::require_own(out, &[&[JOB, RECEIPTS], VERDICT].concat()).ok()?;
+    directory::require_own(out).ok()?;
     (release_in(out).ok()?.as_deref() != Some(RELEASE)).then(|| job_in(out).ok())?
 }
 
@@ -429,6 +430,7 @@ pub(crate) fn finished_by_another_release(out: &Path) -> Option<Job> {
 
 /// The job in a folder that the user has named as a run's.
 pub fn require_job(out: &Path) -> Result<Job, Failure> {
+    fs::enter_as_named(out, fs::Owners::Folders);
     job_in(out).map_err(|error| {
         if own::is_refusal(&error) {
             return Failure::BadInput(miette!("{error}"));

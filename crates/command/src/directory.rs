@@ -24,6 +24,7 @@ use crate::failure::{Failure, While};
 pub fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'a str>, Failure> {
     for name in names {
         let path = out.join(name);
+        refuse_if_foreign(fs::metadata(&path))?;
         let is_empty = || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_none());
         let unseen = |error| unusable(format_args!("can't look for {}", path.display()), error);
         if !out.is_plain_file() && path.try_is_present().map_err(unseen)? && !is_empty() {
@@ -38,21 +39,17 @@ pub fn occupied(out: &Path, what: &str) -> Failure {
     Failure::BadInput(miette!(help = "give --out another folder", "{} holds {what}", out.display()))
 }
 
-/// Refuses a folder that is another user's, or in which one of these names is a link or another user's.
-pub fn require_own(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    // Each host checks what is in its own folder, and a sweep each of its runs.
-    let levels = |name| if [TABLES, LAUNCHER].contains(name) { 2 } else { 0 };
-    let checked = own::open_folder(out)
-        .and_then(|_| names.iter().try_for_each(|name| own::require(&out.join(name), levels(name))));
-    match checked {
+/// Refuses a folder that is another user's. From now on, so is any link beneath it, and anything of another user's.
+pub fn require_own(out: &Path) -> Result<(), Failure> {
+    fs::enter(out, fs::Owners::Own);
+    refuse_if_foreign(own::open_folder(out))
+}
+
+fn refuse_if_foreign<T>(look: io::Result<T>) -> Result<(), Failure> {
+    match look {
         Err(error) if own::is_refusal(&error) => Err(foreign(error)),
         _ => Ok(()),
     }
-}
-
-/// Refuses anybody's run if one of its subfolders is a link. Those to files are refused as they are opened.
-pub fn refuse_linked_folders(out: &Path) -> io::Result<()> {
-    [TABLES, HOSTS, LAUNCHER, RECEIPTS].iter().try_for_each(|name| own::inside(out, name).map(drop))
 }
 
 /// The folders of the runs that a list in a sweep's or a search's file names.
@@ -67,7 +64,11 @@ fn foreign(refusal: io::Error) -> Failure {
 
 /// Refuses a folder in which the user has put a file under one of these names, or has edited one.
 pub fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    blame_users_file(out, require_outputs(out, names), format_args!("looking into {}", out.display()))
+    names.iter().try_for_each(|name| refuse_if_foreign(fs::metadata(out.join(name))))?;
+    match require_outputs(out, names) {
+        Err(error) if own::is_refusal(&error) => Err(foreign(error)),
+        outcome => blame_users_file(out, outcome, format_args!("looking into {}", out.display())),
+    }
 }
 
 /// Says how to go on if a user's file was in the way.
@@ -77,7 +78,8 @@ pub fn blame_users_file<T>(out: &Path, outcome: io::Result<T>, doing: impl Displ
             let help = "move that file, and give the same command again";
             Err(Failure::BadInput(miette!(help = help, "in {}, {error}", out.display())))
         }
-        outcome => outcome.while_(doing),
+        // The command was right when it began.
+        outcome => outcome.map_err(|error| error.to_string()).while_(doing),
     }
 }
 

@@ -118,10 +118,19 @@ pub trait While<T> {
     fn while_(self, doing: impl Display) -> Result<T, Failure>;
 }
 
-impl<T, E: Display> While<T> for Result<T, E> {
+impl<T, E: Display + 'static> While<T> for Result<T, E> {
     fn while_(self, doing: impl Display) -> Result<T, Failure> {
-        self.map_err(|error| Failure::Other(miette::miette!("{error}, while {doing}")))
+        self.map_err(|error| {
+            let report = miette::miette!("{error}, while {doing}");
+            if is_foreign(&error) { Failure::BadInput(report) } else { Failure::Other(report) }
+        })
     }
+}
+
+/// Whether a link, a pipe or another user's file is the cause. Trying again won't help.
+fn is_foreign(error: &dyn std::any::Any) -> bool {
+    error.downcast_ref().is_some_and(warpsim_files::is_refusal)
+        || error.downcast_ref().is_some_and(warpsim_store::Error::is_foreign)
 }
 
 /// What a run exits with at a signal, given the commit that has `saved` its work.

@@ -17,7 +17,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_run_folder::Publication;
 use warpsim_runtime::{Job, Simulation, explain_refusal};
-use warpsim_store::{Store, own};
+use warpsim_store::Store;
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
@@ -125,7 +125,6 @@ fn find_place(arguments: &arguments::Host, scenario: &Scenario) -> Result<(Setti
 pub fn link_gathered_checkpoint(out: &Path, job: &Job, host: HostId) {
     let folder = directory::gathered(out, job);
     if Store::has_record(&folder)
-        && own::require(&folder, 1).is_ok()
         && let Ok(host) = Folder::make(out, host)
     {
         _ = Store::link_files(&folder, &host.join(saved_name(job)));

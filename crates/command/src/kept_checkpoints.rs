@@ -39,6 +39,7 @@ pub fn round_step(Time(time): Time, parts: u64) -> Option<u64> {
 /// Stores a sequential run's checkpoints, and the rows before each, as the only host of a parallel run would.
 pub struct CheckpointWriter {
     stores: Stores,
+    job: warpsim_store::JobMark,
     /// Whether later commands must not prune them.
     keeps: bool,
     tables: Vec<Table>,
@@ -53,6 +54,7 @@ impl CheckpointWriter {
     pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation, keeps: bool) -> Result<Self, Failure> {
         Ok(Self {
             stores: Stores::for_writing(out, warpsim_engine::HostId(0), job, None)?,
+            job: warpsim_cluster::job_mark(job),
             keeps,
             tables: simulation.tables(),
             lps: count_lps(&simulation.layout()),
@@ -84,7 +86,7 @@ impl CheckpointWriter {
     }
 
     pub fn add_piece(&mut self, piece: Vec<u8>) -> Result<(), Error> {
-        self.stores.put(&DataFile::of_rows(self.own.next(), piece)).map(|()| self.own.end += 1)
+        self.stores.put(&DataFile::of_rows(self.job, self.own.next(), piece)).map(|()| self.own.end += 1)
     }
 
     pub fn add_rows(&mut self, rows: &Rows) -> Result<(), Error> {
@@ -97,7 +99,7 @@ impl CheckpointWriter {
         let checkpoint = CheckpointId { time, epoch: self.own.epoch };
         let id = CheckpointFileId { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: self.lps };
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
-        self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
+        self.stores.put(&DataFile::of_shards(self.job, id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
         let commit = Commit { checkpoint, totals, rows: self.ranges().collect() };
         if self.keeps { self.stores.record_as_kept(&commit) } else { self.stores.record(&commit) }
     }

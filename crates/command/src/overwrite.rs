@@ -12,15 +12,13 @@ use miette::miette;
 use warpsim_cluster::{Folder, Settings};
 use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
-use warpsim_run_folder::{
-    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_of_run, report_page, set_aside,
-};
+use warpsim_run_folder::{LOCK, Lock, Publication, is_warpsims, remove_files_of_run, report_page, set_aside};
 use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, is_absent};
 
 use crate::claim::{Claim, another_run_in, has_job, require_claimable, users_folder};
 use crate::console;
-use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
+use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, JOB, TABLES, VERDICT};
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::overwrite_order::Overwrite;
@@ -244,7 +242,7 @@ fn with_removable_run(
 }
 
 fn hold(out: &Path) -> Result<PathBuf, Failure> {
-    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER, RECEIPTS], VERDICT, BY_PRODUCTS].concat())?;
+    directory::require_own(out)?;
     directory::hold(out)
 }
 

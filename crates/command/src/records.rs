@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId, PieceRange};
-use warpsim_cluster::{Folder, existing_store, saved_name};
+use warpsim_cluster::{Folder, existing_store, job_mark, saved_name};
 use warpsim_engine::Totals;
 use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, Entry, Error, FileId, Store, own};
+use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
@@ -94,8 +94,8 @@ impl Stores {
                 if let Some(folder) = folders.pop_if(|last| last.starts_with(directory::of_launcher(out))) {
                     launcher = Some(Store::existing(&folder).while_(OPENING)?);
                 }
-                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::existing(folder)))
-                    .while_(OPENING)?
+                let open = |folder: &PathBuf| Ok(Store::existing(folder)?.of_job(job_mark(job)));
+                Result::<_, Error>::from_iter(folders.iter().map(open)).while_(OPENING)?
             }
         };
         Ok(Self { stores, launcher, requests: Requests::new(runtime()?) })
@@ -127,11 +127,11 @@ impl Stores {
 
     /// The checkpoint that a launcher has gathered in the folder, if it has finished doing so.
     pub fn gathered(out: &Path, job: &Job) -> Result<Option<Self>, Failure> {
-        let folder = own::inside(out, directory::gathered("".as_ref(), job));
-        let Some(folder) = folder.ok().filter(|it| Store::has_record(it)) else {
+        let folder = directory::gathered(out, job);
+        if !Store::has_record(&folder) {
             return Ok(None);
-        };
-        let stores = vec![Store::existing(&folder).while_(OPENING)?];
+        }
+        let stores = vec![Store::existing(&folder).while_(OPENING)?.of_job(job_mark(job))];
         Ok(Some(Self { stores, launcher: None, requests: Requests::new(runtime()?) }))
     }
 
@@ -168,7 +168,11 @@ impl Stores {
 
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        Self::in_folder(&folder.path().join(saved_name(job)))
+        let found = Self::in_folder(&folder.path().join(saved_name(job)))?;
+        Ok(Self {
+            stores: Vec::from_iter(found.stores.into_iter().map(|it| it.of_job(job_mark(job)))),
+            ..found
+        })
     }
 
     /// The one in this folder, which is made if need be.
@@ -188,7 +192,7 @@ impl Stores {
             }
         };
         Ok(Self {
-            stores: vec![store.while_("preparing to store checkpoints")?],
+            stores: vec![store.while_("preparing to store checkpoints")?.of_job(job_mark(job))],
             launcher: None,
             requests: Requests::new(runtime()?),
         })
@@ -349,10 +353,9 @@ impl Stores {
 fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
     let doing = format!("looking for checkpoints in {}", out.display());
     let owners = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
-    let (hosts, name, mut stores) = (out.join(directory::HOSTS), saved_name(job), Vec::new());
-    let is_linked = |store: &Path| store.ancestors().take(2).any(Path::is_link) || hosts.is_link();
+    let (name, mut stores) = (saved_name(job), Vec::new());
     for store in owners.chain([directory::of_launcher(out)]).map(|owner| owner.join(&name)) {
-        if !is_linked(&store) && store.try_is_present().while_(&doing)? {
+        if store.try_is_present().while_(&doing)? {
             stores.push(store);
         }
     }

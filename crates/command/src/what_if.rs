@@ -6,13 +6,13 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use warpsim_catalog::{CheckpointFileId, Commit, PieceRange};
-use warpsim_cluster::{Folder, Settings, saved_name};
+use warpsim_cluster::{Folder, Settings, job_mark, saved_name};
 use warpsim_engine::what_if::Converter;
 use warpsim_engine::worker::{Checkpoint, Shard};
 use warpsim_model::{Divergence, Time};
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Job, Simulation};
-use warpsim_store::{DataFile, FileId, Store};
+use warpsim_store::{DataFile, FileId, JobMark, Store};
 
 use crate::claim;
 use crate::display::Display;
@@ -40,6 +40,7 @@ pub struct Branch {
     /// The parent's, which hold its rows.
     stores: Stores,
     tables: usize,
+    job: JobMark,
 }
 
 /// The converter from the checkpoints of one job to those of another, unless they differ from time zero.
@@ -96,7 +97,13 @@ impl<'a> Parent<'a> {
         let time = found.as_ref().map_or(Time::ZERO, |(commit, _)| commit.time());
         display.branched(self.folder, time, why_not_later.as_deref());
         let (commit, files) = found?;
-        Some(Branch { commit, files, stores: self.stores, tables: new.1.tables().len() })
+        Some(Branch {
+            commit,
+            files,
+            stores: self.stores,
+            tables: new.1.tables().len(),
+            job: job_mark(new.0),
+        })
     }
 
     /// It comes with a clause that says why no later one will do. The error is such a clause for them all.
@@ -131,7 +138,7 @@ impl<'a> Parent<'a> {
             } else if time > until {
                 format!("{place} is at {time}, which is after --until")
             } else {
-                match self.convert(commit, ids, &*converter) {
+                match self.convert(commit, ids, (job_mark(new.0), &*converter)) {
                     Ok(files) => return Ok((Some((commit.clone(), files)), why_not)),
                     Err(why) => format!("by {time} ({place}), {why}"),
                 }
@@ -144,7 +151,7 @@ impl<'a> Parent<'a> {
         &self,
         commit: &Commit,
         ids: &[CheckpointFileId],
-        converter: &dyn Converter,
+        (job, converter): (JobMark, &dyn Converter),
     ) -> Result<Vec<DataFile>, String> {
         let (mut files, mut goes_on) = (Vec::new(), false);
         for &id in ids {
@@ -159,7 +166,7 @@ impl<'a> Parent<'a> {
             let shards = Vec::from_par_iter(shards.into_par_iter().map(convert));
             let shards = shards.into_iter().collect::<Result<Vec<_>, String>>()?;
             goes_on = goes_on || shards.iter().any(|(_, shard)| converter.goes_on(shard, commit.time()));
-            files.push(DataFile::of_shards(id, &owners, &shards));
+            files.push(DataFile::of_shards(job, id, &owners, &shards));
         }
         // Damage that showed only once the run had been told where it starts would leave it with no way on.
         for piece in pieces_of(commit) {
@@ -223,6 +230,7 @@ impl Branch {
         self.commit.rows.iter().copied().flat_map(PieceRange::ids).map(|id| {
             let piece = self.stores.get(FileId::Piece(id)).while_(DOING)?;
             Ok(DataFile::of_rows(
+                self.job,
                 id,
                 warpsim_rows::with_tables(piece.rows().while_(DOING)?, self.tables).while_(DOING)?,
             ))

@@ -6,7 +6,7 @@ use std::sync::{PoisonError, RwLock};
 
 use crate::is_trusted;
 
-/// Whose the things beneath a folder may be, besides this user's and root's.
+/// Whose the things beneath a folder may be, besides this user's and root's. The strictest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owners {
     /// Nobody else's: it is a folder to work in.
@@ -29,10 +29,21 @@ impl Owners {
 
 static ENTERED: RwLock<BTreeMap<PathBuf, Owners>> = RwLock::new(BTreeMap::new());
 
-/// From now on, every path that begins with `folder` is opened beneath it. The stricter of two entries holds.
+/// From now on, every path that begins with `folder` is opened beneath it. If it is itself beneath one whose rule is as
+/// strict, that rule stays.
 pub fn enter(folder: &Path, owners: Owners) {
-    let mut entered = ENTERED.write().unwrap_or_else(PoisonError::into_inner);
-    entered.entry(folder.into()).and_modify(|known| *known = owners.min(*known)).or_insert(owners);
+    if folder_of(folder).is_none_or(|(_, above)| owners < above) {
+        enter_as_named(folder, owners);
+    }
+}
+
+/// Likewise for a folder that the user has named. Their own link may lead to it, even from inside another.
+pub fn enter_as_named(folder: &Path, owners: Owners) {
+    // An empty path begins every relative one.
+    if !folder.as_os_str().is_empty() {
+        let mut entered = ENTERED.write().unwrap_or_else(PoisonError::into_inner);
+        entered.entry(folder.into()).and_modify(|known| *known = owners.min(*known)).or_insert(owners);
+    }
 }
 
 /// The nearest folder that has been entered and has this path in it, if there is one.

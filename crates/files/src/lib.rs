@@ -27,7 +27,7 @@ pub use change::{
     create_dir, create_dir_all, create_private_dir, hard_link, remove_dir, remove_dir_all, remove_file,
     rename, rename_new, unnamed_file_in,
 };
-pub use entered::{Owners, enter};
+pub use entered::{Owners, enter, enter_as_named};
 pub use look::{DirEntry, Look, canonicalize, has_lost_name, metadata, read_dir, symlink_metadata};
 pub use open::{
     append, create, create_named, create_new, create_private, lock_file, open, open_dir, open_folder,

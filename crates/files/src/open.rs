@@ -5,14 +5,12 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, statat};
 use rustix::io::Errno;
 
 use crate::change::remove_file;
-use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, is_refusal, is_trusted, refuse};
-use crate::walk::{Place, Reached, split};
-
-const NOT_PLAIN: &str = "is not a plain file";
+use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, NOT_PLAIN, is_refusal, is_trusted, refuse};
+use crate::walk::{Place, Reached, is_foreign_hard_link, split};
 
 fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
     let (folder, Some(name)) = split(path)? else { return Err(Errno::ISDIR.into()) };
@@ -25,6 +23,10 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
     let file = match openat(&folder.end, name, flags, Mode::from_raw_mode(mode)) {
         Err(Errno::LOOP) => return refuse(path, A_LINK),
         Err(Errno::NXIO) => return refuse(path, NOT_PLAIN),
+        Err(Errno::ACCESS) if let Ok(found) = statat(&folder.end, name, AtFlags::SYMLINK_NOFOLLOW) => {
+            folder.require_owner(found.st_uid, path)?;
+            return Err(Errno::ACCESS.into());
+        }
         opened => File::from(opened?),
     };
     let (found, folders_owner) = (file.metadata()?, folder.found.st_uid);
@@ -32,10 +34,7 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
     match () {
         () if !found.is_file() => refuse(path, NOT_PLAIN),
         () if writes && !is_trusted(found.uid()) => refuse(path, ANOTHER_USERS),
-        // Some kernels let a user make a hard link to a file that they can't read.
-        () if found.nlink() > 1 && found.uid() != folders_owner && !is_trusted(folders_owner) => {
-            refuse(path, A_LINK)
-        }
+        () if is_foreign_hard_link(found.nlink() > 1, found.uid(), folders_owner) => refuse(path, A_LINK),
         () => folder.require_owner(found.uid(), path).map(|()| file),
     }
 }

@@ -9,6 +9,7 @@ pub const BEHIND_A_LINK: &str = "is reached through another user's link";
 pub const A_LINK: &str = "is a link, and none among a run's files is followed";
 /// A reason for a refusal.
 pub const ANOTHER_USERS: &str = "belongs to another user";
+pub(crate) const NOT_PLAIN: &str = "is not a plain file";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

@@ -10,7 +10,7 @@ use rustix::fs::{CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fst
 use rustix::io::Errno;
 
 use crate::entered::{Owners, folder_of};
-use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, is_trusted, refuse};
+use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, NOT_PLAIN, is_trusted, refuse};
 
 /// The kernel's own limit on the links in one path.
 const MOST_LINKS: usize = 40;
@@ -27,6 +27,8 @@ pub(crate) struct Reached {
     pub found: Stat,
     /// Whether it is one of the process's own open files, such as `/dev/stdout`.
     pub is_open_already: bool,
+    /// Whose the folder is that it was found in.
+    owner_above: u32,
     /// The other users whose links led here.
     guides: Vec<u32>,
     /// Whether another user can make the same path lead elsewhere.
@@ -51,8 +53,15 @@ impl Reached {
         let end = openat(CWD, if path.is_absolute() { "/" } else { "." }, STEP, Mode::empty())?;
         let found = fstat(&end)?;
         let is_exposed = others_can_rename_in(&found);
-        let mut walk =
-            Self { end, found, is_open_already: false, guides: Vec::new(), is_exposed, beneath: None };
+        let mut walk = Self {
+            end,
+            found,
+            is_open_already: false,
+            owner_above: 0,
+            guides: Vec::new(),
+            is_exposed,
+            beneath: None,
+        };
         let Some((folder, owners)) = folder_of(path) else { return walk.follow(path, last).map(|()| walk) };
         walk.follow(folder, if folder == path { last } else { OFlags::DIRECTORY })?;
         walk.beneath = Some((owners, walk.found.st_uid));
@@ -118,7 +127,7 @@ impl Reached {
 
     fn arrive(&mut self, next: OwnedFd, found: Stat) {
         self.is_exposed |= others_can_rename_in(&found);
-        (self.end, self.found) = (next, found);
+        (self.end, self.owner_above, self.found) = (next, self.found.st_uid, found);
     }
 
     fn kind(&self) -> FileType {
@@ -161,6 +170,11 @@ impl Reached {
     }
 }
 
+/// Some kernels let a user make a hard link to a file that they can't read.
+pub(crate) fn is_foreign_hard_link(has_other_names: bool, owner: u32, folders_owner: u32) -> bool {
+    has_other_names && owner != folders_owner && !is_trusted(folders_owner)
+}
+
 /// A group with its user's number is that user's alone.
 fn others_can_rename_in(folder: &Stat) -> bool {
     let writers = if folder.st_gid == folder.st_uid { ALL_MAY_WRITE } else { OTHERS_MAY_WRITE };
@@ -180,6 +194,19 @@ pub struct Place {
 }
 
 impl Place {
+    /// A plain file or a folder, to open.
+    pub fn to_read(path: &Path) -> io::Result<Self> {
+        let reached = Reached::anything(path)?;
+        let (Stat { st_nlink, st_uid, .. }, folders_owner) = (reached.found, reached.owner_above);
+        match reached.kind() {
+            FileType::RegularFile if is_foreign_hard_link(st_nlink > 1, st_uid, folders_owner) => {
+                refuse(path, A_LINK)
+            }
+            FileType::RegularFile | FileType::Directory => Ok(reached.place(None, path)),
+            _ => refuse(path, NOT_PLAIN),
+        }
+    }
+
     /// A name to look at, make, replace or remove. The call must not follow a link that has this name.
     pub fn of_name(path: &Path) -> io::Result<Self> {
         let (folder, name) = split(path)?;

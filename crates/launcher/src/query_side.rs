@@ -69,7 +69,7 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
 /// Stops the run's hosts, and opens their checkpoints. Hosts that have another id are another start's, which has taken the machine
 /// over. They are left running, but their commits count like any others.
 fn recall(out: &Path, name: &str, (authority, run): (AuthorityKind, RunId)) -> Result<Vec<Stores>, Failure> {
-    directory::require_own(out, &[directory::HOSTS])?;
+    directory::require_own(out)?;
     let (folders, mut memory) = (Folder::all(out).while_("listing the hosts' folders")?, Memory::default());
     folders.iter().for_each(|(_, folder)| memory.merge(&remembered_in(folder, name)));
     if memory.run_under(authority) == Some(run) {

@@ -150,7 +150,7 @@ impl Draft {
         let from = if keeps_a_link && fs::hard_link(&original, &link).is_ok() { link } else { original };
         let name = || {
             if output.is_table() {
-                own::require(&receipts::make_subfolder(out, TABLES)?, 0)?;
+                receipts::make_subfolder(out, TABLES)?;
             }
             receipts::require_outputs(out, &[&output.name])?;
             unless_absent(self.turn.reveal(&from, &output.name))

@@ -94,7 +94,9 @@ mod tests {
     async fn a_large_file_may_take_longer_than_a_silent_bucket_is_waited_for() {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
         let mut random = Random::new(1, 0);
-        let mut piece = |bytes| DataFile::of_rows(id, (0..bytes).map(|_| random.bits() as u8).collect());
+        let mut piece = |bytes| {
+            DataFile::of_rows(Default::default(), id, (0..bytes).map(|_| random.bits() as u8).collect())
+        };
         slow_bucket(true).put(&piece(2 << 20)).await.unwrap();
         assert!(slow_bucket(false).put(&piece(100)).await.is_err());
     }
@@ -134,7 +136,7 @@ mod tests {
     #[tokio::test]
     async fn a_file_that_is_too_large_for_one_request_is_sent_in_parts() {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
-        let piece = DataFile::of_rows(id, b"seven b".repeat(crate::multipart::PART / 3));
+        let piece = DataFile::of_rows(Default::default(), id, b"seven b".repeat(crate::multipart::PART / 3));
         let (bucket, files) = bucket_of_small_requests();
         bucket.with_trailer("trailer".into()).part("run").put(&piece).await.unwrap();
         assert!(files.recv().unwrap() == [&piece.bytes()[..], b"trailer"].concat());
@@ -170,7 +172,7 @@ mod tests {
     /// Returns the upload of a large file, once the bucket has had a request with this method.
     async fn upload_until(method: &str, (bucket, methods): &(Store, Arc<Mutex<Vec<String>>>)) -> impl Future {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
-        let piece = DataFile::of_rows(id, b"seven b".repeat(crate::multipart::PART / 6));
+        let piece = DataFile::of_rows(Default::default(), id, b"seven b".repeat(crate::multipart::PART / 6));
         let mut upload = Box::pin(async move { bucket.put(&piece).await });
         tokio::select! {
             outcome = &mut upload => panic!("it has ended: {outcome:?}"),

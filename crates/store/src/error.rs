@@ -65,6 +65,12 @@ impl Error {
         }
     }
 
+    /// Whether the file is a link, a pipe or another user's, and so is not used.
+    pub fn is_foreign(&self) -> bool {
+        matches!(self, Self::Other(_, cause) | Self::Unreadable(_, cause)
+            if io_cause(cause).is_some_and(warpsim_files::is_refusal))
+    }
+
     /// Whether S3 or the file system has denied the request.
     fn is_denied(&self) -> bool {
         matches!(self, Self::Other(_, cause) if is_refusal(cause)

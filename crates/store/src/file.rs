@@ -40,10 +40,22 @@ impl From<FileId> for Entry {
     }
 }
 
+/// Says which scenario and build a [`DataFile`] is of. It is under the file's checksum, so it goes wherever that is copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobMark([u8; 16]);
+
+impl JobMark {
+    /// That of the job whose work is saved under this name.
+    pub fn new(saved_name: &str) -> Self {
+        Self(*blake3::hash(saved_name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
 /// A file that is known to be intact. It is the same on every disk and on the wire.
 #[derive(Clone)]
 pub struct DataFile {
     id: FileId,
+    job: JobMark,
     bytes: Bytes,
 }
 
@@ -56,22 +68,24 @@ struct EncodedShard<'file> {
 }
 
 impl DataFile {
-    fn new(id: FileId, contents: &impl Serialize) -> Self {
-        Self { id, bytes: checksum::wrap(&(id, contents)) }
+    fn new(job: JobMark, id: FileId, contents: &impl Serialize) -> Self {
+        Self { id, job, bytes: checksum::wrap(&(id, job, contents)) }
     }
 
     /// A checkpoint file of these shards, each with the LPs that it holds. `owners` says which file has each LP.
     pub fn of_shards<S: Serialize>(
+        job: JobMark,
         id: CheckpointFileId,
         owners: &Owners,
         shards: &[(Range<u32>, S)],
     ) -> Self {
-        Self::of_shards_in(Vec::new(), id, owners, shards)
+        Self::of_shards_in(Vec::new(), job, id, owners, shards)
     }
 
     /// Likewise in the [`room`](Self::into_room) of another file.
     pub fn of_shards_in<S: Serialize>(
         room: Vec<u8>,
+        job: JobMark,
         id: CheckpointFileId,
         owners: &Owners,
         shards: &[(Range<u32>, S)],
@@ -80,7 +94,7 @@ impl DataFile {
         let shards =
             Vec::from_iter(shards.iter().map(|(lps, shard)| (lps, checksum::encoded_size(shard), shard)));
         let id = FileId::Checkpoint(id);
-        Self { id, bytes: checksum::wrap_in(room, &(id, (owners, shards))) }
+        Self { id, job, bytes: checksum::wrap_in(room, &(id, job, (owners, shards))) }
     }
 
     /// Its memory, emptied, unless that is still in use.
@@ -91,14 +105,20 @@ impl DataFile {
     }
 
     /// A piece of these packed rows.
-    pub fn of_rows(id: PieceId, rows: Vec<u8>) -> Self {
-        Self::new(FileId::Piece(id), &Bytes::from(rows))
+    pub fn of_rows(job: JobMark, id: PieceId, rows: Vec<u8>) -> Self {
+        Self::new(job, FileId::Piece(id), &Bytes::from(rows))
     }
 
     /// Checks that the bytes are intact, and are the file that they are said to be.
     pub fn check(id: FileId, bytes: Bytes) -> Result<Self, Damaged> {
         checksum::check(&bytes)?;
-        (checksum::read::<FileId>(&bytes)? == id).then_some(Self { id, bytes }).ok_or(Damaged)
+        let (name, job): (FileId, JobMark) = checksum::read(&bytes)?;
+        (name == id).then_some(Self { id, job, bytes }).ok_or(Damaged)
+    }
+
+    /// Whose it is.
+    pub fn job(&self) -> JobMark {
+        self.job
     }
 
     /// Its name.
@@ -113,12 +133,12 @@ impl DataFile {
 
     /// The packed rows of a piece.
     pub fn rows(&self) -> Result<&[u8], Damaged> {
-        checksum::read::<(FileId, &[u8])>(&self.bytes).map(|(_, rows)| rows)
+        checksum::read::<(FileId, JobMark, &[u8])>(&self.bytes).map(|(.., rows)| rows)
     }
 
     /// Which file of this one's checkpoint has each LP.
     pub fn owners(&self) -> Result<Owners, Damaged> {
-        checksum::read::<(FileId, Owners)>(&self.bytes).map(|(_, owners)| owners)
+        checksum::read::<(FileId, JobMark, Owners)>(&self.bytes).map(|(.., owners)| owners)
     }
 
     /// The shards of a checkpoint file that hold any of these LPs.
@@ -129,11 +149,11 @@ impl DataFile {
 
     /// A checkpoint file of only those shards, to be sent but never stored.
     pub fn excerpt(&self, lps: &[Range<u32>]) -> Result<Self, Damaged> {
-        Ok(Self::new(self.id, &(self.owners()?, self.encoded_shards(lps)?)))
+        Ok(Self::new(self.job, self.id, &(self.owners()?, self.encoded_shards(lps)?)))
     }
 
     fn encoded_shards(&self, lps: &[Range<u32>]) -> Result<Vec<EncodedShard<'_>>, Damaged> {
-        let (_, _, mut shards): (FileId, Owners, Vec<EncodedShard>) = checksum::read(&self.bytes)?;
+        let (.., mut shards): (FileId, JobMark, Owners, Vec<EncodedShard>) = checksum::read(&self.bytes)?;
         // A shard with no LPs goes with the LP at which its empty range begins.
         shards.retain(|shard| {
             lps.iter().any(|lps| lps.contains(&shard.lps.start) || shard.lps.contains(&lps.start))

@@ -64,7 +64,9 @@ fn identify(folder: &Path) -> Option<Identity> {
 fn excuse(error: io::Error) -> io::Result<()> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
     match error.kind() {
-        InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
+        InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported if !fs::is_refusal(&error) => {
+            Ok(())
+        }
         _ => Err(error),
     }
 }

@@ -1,11 +1,11 @@
 //! Holding a folder open, where another user can change a folder above it and so swap it at any moment.
 //!
-//! The folder is then used by a path through `/proc`, which leads to the open folder whatever has its name. So libraries,
-//! which work by paths, are safe too. A process holds only a few, such as its run's and its part of a store, and holds
+//! The folder is then used by a path through `/proc`, which leads to the open folder whatever has its name.
+//! A process holds only a few, such as its run's and its part of a store, and holds
 //! them until it exits.
 //!
 //! Any other folder is used by its name as the user gave it, and by no second path: that would lead elsewhere once the
-//! working folder was renamed. A relative name that a store [can't use](unresolved) is held too.
+//! working folder was renamed.
 
 use std::cmp::Reverse;
 use std::fs::File;
@@ -16,11 +16,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::{DupFlags, Errno, dup3};
-use warpsim_files as fs;
+use warpsim_files::{self as fs, Owners};
 
 use crate::{own, unless_absent};
-
-const WORKING_FOLDER: &str = "/proc/self/cwd/";
 
 struct Held {
     /// As the user gave it.
@@ -53,8 +51,9 @@ pub fn hold(name: &Path) -> io::Result<PathBuf> {
     if let Some(held) = find(|held| held.name == name) {
         return follow(&held.path).map(|()| held.path.clone());
     }
+    fs::enter(name, Owners::Own);
     own::make(name)?;
-    if !fs::is_exposed(name) && (name.is_absolute() || unresolved(name).is_some()) {
+    if !fs::is_exposed(name) {
         return Ok(name.into());
     }
     let folder = OwnedFd::from(own::open_folder(name)?);
@@ -62,16 +61,11 @@ pub fn hold(name: &Path) -> io::Result<PathBuf> {
     let path = Path::new("/proc")
         .join(fs::outside::read_link("/proc/self")?)
         .join(format!("fd/{}", folder.as_raw_fd()));
+    fs::enter(&path, Owners::Own);
     let mut all = all();
     all.push(Arc::new(Held { name: name.into(), path: path.clone(), folder: folder.into() }));
     all.sort_by_key(|held| Reverse(held.path.as_os_str().len()));
     Ok(path)
-}
-
-/// A path for `object_store` that always leads where this one does. There is none if a step is `..`, or is not plain text.
-pub(crate) fn unresolved(path: &Path) -> Option<object_store::path::Path> {
-    let steps = PathBuf::from_iter(Path::new(WORKING_FOLDER).join(path).components());
-    object_store::path::Path::parse(steps.to_str()?).ok()
 }
 
 /// Whether a path leads through a folder that is held.
@@ -132,5 +126,5 @@ pub fn named(text: &str) -> String {
     let rename = |text: String, held: &Arc<Held>| {
         text.replace(&*held.path.to_string_lossy(), &held.name.to_string_lossy())
     };
-    all().iter().fold(text.replace(WORKING_FOLDER, ""), rename)
+    all().iter().fold(text.into(), rename)
 }

@@ -22,6 +22,7 @@
 #[cfg(feature = "s3")]
 mod bucket;
 mod checksum;
+mod disk;
 mod error;
 mod file;
 mod folder;
@@ -38,7 +39,7 @@ mod store;
 
 pub use checksum::Damaged;
 pub use error::{DISK_IS_FULL, Error};
-pub use file::{DataFile, Entry, FileId};
+pub use file::{DataFile, Entry, FileId, JobMark};
 pub use folder::{close, entries_of, is_absent, make_folder, sync_and_close, unless_absent};
 pub use hangs::Hangs;
 pub use shared::SharedStore;

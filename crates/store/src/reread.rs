@@ -5,7 +5,7 @@ use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
 
-use crate::{Entry, Error, FileId, Store, checksum, name, own};
+use crate::{Entry, Error, FileId, JobMark, Store, checksum, name, own};
 
 impl Store {
     /// All that is here: the pieces, the records and then the checkpoint files, which are soon replaced anyway.
@@ -24,7 +24,8 @@ impl Store {
             self.forget_packs_with(id).await;
         }
         let (path, trailer) = (folder.join(name::of_entry(entry).as_ref()), self.trailer.clone());
-        matches!(tokio::task::spawn_blocking(move || reread(&path, entry, &trailer)).await, Ok(Ok(true)))
+        let job = self.job;
+        matches!(tokio::task::spawn_blocking(move || reread(&path, entry, job, &trailer)).await, Ok(Ok(true)))
     }
 
     /// Reads a file or a record in the usual way.
@@ -36,7 +37,7 @@ impl Store {
     }
 }
 
-fn reread(path: &Path, entry: Entry, trailer: &[u8]) -> io::Result<bool> {
+fn reread(path: &Path, entry: Entry, job: Option<JobMark>, trailer: &[u8]) -> io::Result<bool> {
     let file = own::open(path)?;
     // The kernel's copy may be sound where the disk's is not.
     let forget = || _ = fadvise(&file, 0, None, Advice::DontNeed);
@@ -44,6 +45,7 @@ fn reread(path: &Path, entry: Entry, trailer: &[u8]) -> io::Result<bool> {
     let (contents, mut end) =
         ((&file).take(file.metadata()?.len().saturating_sub(trailer.len() as u64)), Vec::new());
     let is_intact = match entry {
+        Entry::File(id) if let Some(job) = job => checksum::check_stream(contents, &(id, job)),
         Entry::File(id) => checksum::check_stream(contents, &id),
         Entry::Record(checkpoint) => checksum::check_stream(contents, &checkpoint),
     };

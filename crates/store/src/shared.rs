@@ -57,7 +57,10 @@ impl SharedStore {
     ) -> Result<Self, Error> {
         let trailer = blake3::hash(format!("{job}/{build}").as_bytes()).as_bytes()[..TRAILER].to_vec();
         let store = match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => open_folder(&folder_of_user(Path::new(path), job, user).join(build)),
+            ("file", path) => {
+                fs::enter_as_named(path.as_ref(), fs::Owners::Any);
+                open_folder(&folder_of_user(Path::new(path), job, user).join(build))
+            }
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))

@@ -20,6 +20,7 @@ fn id(time: u64) -> CheckpointFileId {
 
 fn file(time: u64) -> DataFile {
     DataFile::of_shards(
+        Default::default(),
         id(time),
         &Owners::default(),
         &[(0..10, "first"), (10..20, "second"), (20..30, "third")],
@@ -38,7 +39,7 @@ fn new_store() -> (TempDir, Store) {
 
 #[test]
 fn every_flipped_bit_every_tear_and_a_wrong_name_are_noticed() {
-    for file in [file(1), DataFile::of_rows(LOG.next(), vec![1, 2, 3])] {
+    for file in [file(1), DataFile::of_rows(Default::default(), LOG.next(), vec![1, 2, 3])] {
         let (name, bytes) = (file.id(), file.bytes().clone());
         for bit in 0..bytes.len() * 8 {
             let mut flipped = bytes.to_vec();
@@ -61,7 +62,7 @@ async fn a_reader_gets_only_the_shards_of_its_own_lps() {
 
 #[test]
 fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
-    let file = DataFile::of_shards(id(1), &Owners::default(), &[(10..10, "ledger")]);
+    let file = DataFile::of_shards(Default::default(), id(1), &Owners::default(), &[(10..10, "ledger")]);
     assert_eq!([0..10, 10..20, 20..30].map(|lps| file.shards::<String>(&[lps]).unwrap().len()), [0, 1, 0]);
 }
 
@@ -133,7 +134,7 @@ async fn a_folder_that_is_wiped_while_in_use_is_made_again() {
 async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
     let (folder, store) = new_store();
     for id in LOG.ids() {
-        store.put(&DataFile::of_rows(id, vec![1])).await.unwrap();
+        store.put(&DataFile::of_rows(Default::default(), id, vec![1])).await.unwrap();
     }
     assert_eq!(store.get(FileId::Piece(LOG.ids().next().unwrap())).await.unwrap().rows().unwrap(), [1]);
     assert!(!store.has_lost_pieces().await.unwrap());
@@ -240,8 +241,13 @@ fn hosts_may_race_to_forget_a_folders_claims() {
 /// A store that has merged two packs of small pieces, beside a large piece and a few more. Returns all of them too.
 async fn merged_store() -> (TempDir, Store, Vec<DataFile>) {
     let ((folder, store), mut merging) = (new_store(), Merging::default());
-    let piece =
-        |id: PieceId| DataFile::of_rows(id, vec![id.index as u8; if id.index == 5 { 1 << 20 } else { 9 }]);
+    let piece = |id: PieceId| {
+        DataFile::of_rows(
+            Default::default(),
+            id,
+            vec![id.index as u8; if id.index == 5 { 1 << 20 } else { 9 }],
+        )
+    };
     let pieces = Vec::from_iter(PieceRange { end: 2 * PIECES_IN_A_PACK as u32 + 3, ..LOG }.ids().map(piece));
     futures_util::future::try_join_all(pieces.iter().map(|piece| store.put(piece))).await.unwrap();
     for files in [pieces.len() + 2, 2 + 1 + 3] {

@@ -27,7 +27,9 @@ impl Table {
         let doing = format!("writing the table in {}", plan.out.display());
         // Of several processes, the last to write must also be the last to read.
         let _turn = loop {
-            match warpsim_run_folder::Lock::try_take(&plan.out.join(".table"), true).while_(&doing)? {
+            match warpsim_run_folder::Lock::try_take(&plan.out.join(crate::plan::TABLE_LOCK), true)
+                .while_(&doing)?
+            {
                 Some(turn) => break turn,
                 None => std::thread::sleep(TICK),
             }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use warpsim_cluster::Error;
 use warpsim_files::{self as fs, Look};
-use warpsim_run_folder::{RECEIPTS, REPORT, fence};
+use warpsim_run_folder::{Lock, RECEIPTS, REPORT, fence, note_claim};
 use warpsim_store::{held, own};
 
 use super::columns::short_keys;
@@ -18,13 +18,15 @@ use super::point::{self, Point, RUNS};
 use crate::arguments::Fidelity;
 use crate::choice::merit::Merit;
 use crate::claim::RELEASE;
-use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
+use crate::directory::{self, JOB, SWEEP, SWEEP_TABLES};
 use crate::failure::{Failure, While};
 use crate::run_names::short_hash;
 use crate::scenario::Source;
 use crate::status::is_estimate;
 
 pub(super) const SEED: &str = "seed";
+/// It is locked while the table is written.
+pub(crate) const TABLE_LOCK: &str = ".table";
 const SWEEP_COMMAND: &str = "sweep";
 pub(super) const SATURATE: &str = "saturate";
 
@@ -175,7 +177,10 @@ impl Plan {
             return Ok(self);
         }
         self.out = directory::hold(&self.out)?;
-        self.list_runs(true).map(|()| self)
+        self.list_runs(true)?;
+        // What would keep the table from being written shows now, and not after all the runs.
+        let tried = Lock::try_take(&self.out.join(TABLE_LOCK), true).and_then(|_| note_claim(&self.out));
+        tried.while_(format_args!("claiming {}", self.out.display())).map(|()| self)
     }
 
     /// Fails if the folder has been moved, or another process has taken over from this one.
@@ -281,7 +286,7 @@ impl Plan {
     /// Refuses a folder that has files which this sweep would write over, and which an earlier one like it did not write.
     fn require_folder(&self) -> Result<(), Failure> {
         let (out, file) = (&self.out, self.out.join(SWEEP));
-        directory::require_own(out, &[&[SWEEP, RECEIPTS], SWEEP_TABLES, SWEEP_FOLDERS].concat())?;
+        directory::require_own(out)?;
         // Another process may be at work on this sweep, so its tables are looked for before its manifest.
         let taken = directory::first_taken(out, &[SWEEP_TABLES, &[REPORT]].concat())?;
         let earlier = match directory::first_taken(out, &[JOB, SWEEP])? {

@@ -164,9 +164,7 @@ impl Point {
 
     /// Refuses a `folder` whose files would be taken for this run's, and are not.
     pub fn require_folder(&self, folder: &Path) -> Result<(), Failure> {
-        if let (Some(runs), Some(name)) = (folder.parent(), folder.file_name()) {
-            directory::require_own(runs, &[&name.to_string_lossy()])?;
-        }
+        directory::require_own(folder)?;
         if self.is_of_another_release && folder.ends_with(&self.folder) {
             return Ok(());
         }

@@ -121,7 +121,7 @@ impl Sharing {
     fn disk(&self) -> Result<Store, Error> {
         let Settings { out, job, .. } = &self.services.settings;
         let folder = Folder::make(out, HostId(0))?.join(saved_name(job));
-        Store::folder(&folder).map_err(Error::other)
+        Ok(Store::folder(&folder).map_err(Error::other)?.of_job(warpsim_cluster::job_mark(job)))
     }
 
     fn attempt<T>(&self, otherwise: &str, task: impl Future<Output = Result<T, Error>>) -> Option<T> {

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use miette::miette;
 use serde_json::Value;
-use warpsim_files::Look;
+use warpsim_files::{self as fs, Look, Owners};
 use warpsim_run_folder::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
-use warpsim_store::own;
+use warpsim_store::{own, unless_absent};
 
 use crate::directory::{self, ESTIMATE, EXPLANATIONS, JOB, SWEEP, TABLES};
 use crate::failure::{Failure, While};
@@ -20,6 +20,7 @@ pub(crate) struct Subjects(Vec<(File, PathBuf)>);
 impl Subjects {
     /// Call it before anything else is read from the folders.
     pub fn open(folders: &[PathBuf]) -> Result<Self, Failure> {
+        folders.iter().for_each(|folder| fs::enter_as_named(folder, Owners::Folders));
         let jobs = folders.iter().map(|folder| folder.join(JOB));
         let subjects = Self(jobs.filter_map(|job| Some((own::open(&job).ok()?, job))).collect());
         folders.iter().try_for_each(|folder| require_own_figures(folder)).map(|()| subjects)
@@ -77,7 +78,6 @@ fn refuse_replaced(run: PathBuf) -> io::Result<PathBuf> {
 }
 
 fn is_proven(run: &Path) -> io::Result<bool> {
-    directory::refuse_linked_folders(run)?;
     // Whoever reads it says that it is no run.
     if !run.join(JOB).is_present() {
         return Ok(true);
@@ -95,6 +95,7 @@ fn is_proven(run: &Path) -> io::Result<bool> {
             Ok(()) => {}
         }
     }
+    unless_absent(fs::metadata(run.join(TABLES)))?;
     Publication::refuse_earlier_tables(run)?;
     // A user may keep a table of their own beside the run's, or notes in its summary.
     if let Err(error) = require_outputs(run, &[TABLES, "summary.txt", "run.json", EXPLANATIONS[0]])

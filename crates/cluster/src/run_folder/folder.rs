@@ -37,7 +37,7 @@ const USES_STORE: &str = "uses-store";
 const PEERS: &str = "peers";
 const COMPLETION: &str = "completion";
 /// How far below a host's folder the folders of its checkpoints are.
-pub(crate) const STORE_LEVELS: u32 = 2;
+const STORE_LEVELS: u32 = 2;
 
 /// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
 /// yet.
@@ -121,7 +121,6 @@ impl Folder {
         let path = Self::of(out, host);
         let make = || {
             own::make(&out.join(HOSTS))?;
-            own::require(&path, 0)?;
             own::make(&path)?;
             own::require(&path, STORE_LEVELS)?;
             Self::note_inode(&path)
@@ -252,7 +251,6 @@ impl Folder {
     pub fn private(path: &Path) -> io::Result<()> {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         fs::create_private_dir(path).or_else(|_| fs::create_dir_all(path))?;
-        own::require(path, 0)?;
         own::open_folder(path)?.set_permissions(fs::Permissions::from_mode(0o700))?;
         remove_socket(path)
     }
@@ -284,10 +282,7 @@ impl Folder {
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
             let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here)
                 || place.edits.removed.contains(host) && name_of(*host) == name_of(me);
-            if is_orphan
-                && own::require(folder, STORE_LEVELS).is_ok()
-                && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)
-            {
+            if is_orphan && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true) {
                 forget_claims_if_copied(folder, job, &on_copy).map_err(unusable)?;
                 let theirs = folder.join(job);
                 if idle.is_enforced {
@@ -304,7 +299,7 @@ impl Folder {
         }
         _ = write_atomically(&self.path, MACHINE, name_of(me).unwrap_or("").as_bytes());
         Store::remove_partial_files(&mine);
-        Store::folder(&mine).map_err(Error::other)
+        Ok(Store::folder(&mine).map_err(Error::other)?.of_job(warpsim_store::JobMark::new(job)))
     }
 }
 

@@ -6,10 +6,9 @@ use std::path::PathBuf;
 use warpsim_catalog::Retention;
 use warpsim_recovery::Plan;
 use warpsim_run_folder::Lock;
-use warpsim_store::{Store, own};
+use warpsim_store::Store;
 
 use crate::context::{Context, offload};
-use crate::run_folder::folder::STORE_LEVELS;
 use crate::{Folder, LOCK, saved_name};
 
 /// The folders whose files a host has [taken over](Folder::store) under another number. No host would prune them otherwise.
@@ -27,8 +26,7 @@ impl FormerFolders {
         for folder in std::mem::take(&mut self.0) {
             let (path, job) = (folder.clone(), saved_name(&context.settings.job));
             let open = move || {
-                own::require(&path, STORE_LEVELS).ok().filter(|()| Folder::last_machine(&path).is_none())?;
-                Store::existing(&path.join(job)).ok()
+                Folder::last_machine(&path).is_none().then(|| Store::existing(&path.join(job)).ok())?
             };
             if let Some(store) = offload(open).await
                 && store.prune(retention).await.is_ok()
@@ -45,14 +43,11 @@ impl FormerFolders {
 pub(crate) async fn salvage(context: &Context, plan: &Plan) -> bool {
     let (out, job, me) = (context.settings.out.clone(), saved_name(&context.settings.job), context.me);
     let link_all = move || {
-        let link = |folder: PathBuf| {
-            own::require(&folder, STORE_LEVELS)?;
-            match Lock::try_take(&folder.join(LOCK), false)? {
-                Some(idle) if idle.is_enforced => {
-                    Store::link_checkpoints(&folder.join(&job), &Folder::of(&out, me).join(&job))
-                }
-                _ => Ok(()),
+        let link = |folder: PathBuf| match Lock::try_take(&folder.join(LOCK), false)? {
+            Some(idle) if idle.is_enforced => {
+                Store::link_checkpoints(&folder.join(&job), &Folder::of(&out, me).join(&job))
             }
+            _ => Ok(()),
         };
         for (_, folder) in Folder::all(&out).into_iter().flatten().filter(|(host, _)| *host != me) {
             link(folder).unwrap_or_else(|error| tracing::info!("an idle folder is passed over: {error}"));

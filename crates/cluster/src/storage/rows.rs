@@ -68,7 +68,8 @@ pub(crate) async fn write_log<M>(
     let store = async {
         while let Some((rows, marker)) = to_store.recv().await {
             if let Some(packed) = pack(context, rows).await {
-                let piece = offload(move || DataFile::of_rows(log.next(), packed.into_vec())).await;
+                let job = crate::build::job_mark(&context.settings.job);
+                let piece = offload(move || DataFile::of_rows(job, log.next(), packed.into_vec())).await;
                 let holders = replication::holders_for(context, plan, context.me);
                 let what = replication::describe(context, "its rows", &holders);
                 let replicate = context.say_if_slow(what, replication::replicate(context, &piece, &holders));

@@ -80,7 +80,8 @@ mod tests {
     #[tokio::test]
     async fn the_spares_of_earlier_starts_are_counted() {
         let folder = tempfile::tempdir().unwrap();
-        let piece = DataFile::of_rows(PieceRange::empty(EpochId(1), 0).next(), vec![0; 100]);
+        let piece =
+            DataFile::of_rows(Default::default(), PieceRange::empty(EpochId(1), 0).next(), vec![0; 100]);
         Store::folder(folder.path()).unwrap().put(&piece).await.unwrap();
         assert_eq!(size_of_spares(&Store::folder(folder.path()).unwrap()).await, piece.bytes().len() as u64);
     }

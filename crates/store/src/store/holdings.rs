@@ -107,7 +107,10 @@ mod tests {
     #[tokio::test]
     async fn the_note_of_a_kept_checkpoint_gains_files_that_come_later() {
         let (folder, rows) = (tempfile::tempdir().unwrap(), PieceRange::empty(EpochId(1), 0));
-        let (store, piece) = (Store::folder(folder.path()).unwrap(), DataFile::of_rows(rows.next(), vec![0]));
+        let (store, piece) = (
+            Store::folder(folder.path()).unwrap(),
+            DataFile::of_rows(Default::default(), rows.next(), vec![0]),
+        );
         let checkpoint = CheckpointId { time: Time(1), epoch: rows.epoch };
         let commit =
             Commit { checkpoint, totals: Default::default(), rows: vec![PieceRange { end: 1, ..rows }] };

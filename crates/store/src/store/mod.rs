@@ -15,7 +15,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -24,9 +23,10 @@ use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceId};
 use warpsim_files as fs;
 use warpsim_model::Time;
 
+use crate::disk::Disk;
 use crate::error::explain;
 use crate::folder::make_folder_with;
-use crate::{Damaged, DataFile, Entry, Error, FileId, Hangs, checksum, held, name};
+use crate::{Damaged, DataFile, Entry, Error, FileId, Hangs, JobMark, checksum, held, name};
 
 /// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
 const SHORT_RECORD: usize = 256;
@@ -41,6 +41,8 @@ pub struct Store {
     pub(crate) folder: Option<PathBuf>,
     /// How users know it.
     place: Arc<str>,
+    /// Whose files it is for, if that is known.
+    pub(crate) job: Option<JobMark>,
     /// What every file here ends with, after its checksum.
     pub(crate) trailer: Bytes,
     synced_marks: Arc<Mutex<BTreeSet<Path>>>,
@@ -84,6 +86,7 @@ impl Store {
             uploads: None,
             folder,
             place: place.into(),
+            job: None,
             trailer: Bytes::new(),
             synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
@@ -112,18 +115,11 @@ impl Store {
     /// A folder that is there, to read from. Nothing is made in it.
     pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
-        // A prefix of its own would be resolved once, and so part from the folder's path if anything on the way is renamed.
-        if let Some(prefix) = held::unresolved(folder) {
-            if !held::is_held(folder) {
-                fs::metadata(folder).map_err(|error| explain(place.clone(), error.into()))?;
-            }
-            let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-            return Ok(Self::new(files, Some(folder.into()), place));
+        fs::enter(folder, fs::Owners::Folders);
+        if !held::is_held(folder) {
+            fs::metadata(folder).map_err(|error| explain(place.clone(), error.into()))?;
         }
-        match LocalFileSystem::new_with_prefix(folder) {
-            Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
-            Err(error) => Err(explain(place, error.into())),
-        }
+        Ok(Self::new(Disk(folder.into()), Some(folder.into()), place))
     }
 
     /// The same store, which no other user can swap from now on. A folder must be the user's own.
@@ -133,8 +129,17 @@ impl Store {
         if path == *name {
             Ok(self)
         } else {
-            Ok(Self { place: self.place, trailer: self.trailer, ..Self::existing(&path)? })
+            Ok(Self { place: self.place, job: self.job, trailer: self.trailer, ..Self::existing(&path)? })
         }
+    }
+
+    /// The same store, in which another job's file counts as damaged, and can't be put.
+    pub fn of_job(self, job: JobMark) -> Self {
+        Self { job: Some(job), ..self }
+    }
+
+    fn is_for(&self, file: &DataFile) -> bool {
+        self.job.is_none_or(|job| job == file.job())
     }
 
     /// The same store, in which a file that does not end with these bytes counts as damaged.
@@ -192,6 +197,9 @@ impl Store {
 
     /// Writes a file, and returns once it is synced.
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
+        if !self.is_for(file) {
+            return Err(Error::Damaged(format!("another job's file for {}", self.name_of(file.id()))));
+        }
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
         lock(&self.passed_over).remove(&file.id());
         match file.id() {
@@ -258,7 +266,8 @@ impl Store {
         };
         // The checksum of a large file would hold up the heartbeats that share this thread.
         match tokio::task::spawn_blocking(move || DataFile::check(id, bytes)).await {
-            Ok(checked) => checked.map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place))),
+            Ok(Ok(file)) if self.is_for(&file) => Ok(file),
+            Ok(_) => Err(Error::Damaged(format!("{}/{path}", self.place))),
             Err(error) => Err(explain(self.name_of(id), io::Error::other(error).into())),
         }
     }

@@ -146,7 +146,7 @@ impl Store {
         };
         for &pause in pauses {
             match read().await {
-                Err(Error::Other(..)) => {}
+                Err(ref error @ Error::Other(..)) if !error.is_foreign() => {}
                 answer => return answer,
             }
             tokio::time::sleep(pause).await;

@@ -167,8 +167,10 @@ impl Store {
         for path in self.packs_with(id) {
             let damaged = || Error::Damaged(format!("{} in {path}", self.name_of(FileId::Piece(id))));
             if outcome.is_err() {
-                outcome =
-                    self.use_pack(&path, move |it| it.read(id)).await.and_then(|it| it.ok_or_else(damaged));
+                outcome = self
+                    .use_pack(&path, move |it| it.read(id))
+                    .await
+                    .and_then(|it| it.filter(|it| self.is_for(it)).ok_or_else(damaged));
             }
         }
         outcome

@@ -38,6 +38,11 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     }
     let job = claim::require_job_of_packets(out)?;
     claim::require_this_build(out)?;
+    // A part that can't be reached would show only after the replay, and as a difference.
+    let tables = warpsim_store::unless_absent(warpsim_files::metadata(out.join(directory::TABLES)));
+    tables
+        .and_then(|_| warpsim_run_folder::has_receipts(out))
+        .while_(format_args!("reading {}", out.display()))?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
     if let Some(gathered) = records::Stores::gathered(out, &job)? {

@@ -21,6 +21,25 @@ fn windows_of_a_sound_run_match_however_it_was_run() {
     }
 }
 
+/// Has the files of the run in `other` name the job in `out`, so that only a replay can tell them from its own.
+fn mark_as_ours(desk: &Desk) {
+    const CHECKSUM: std::ops::Range<usize> = 8..40;
+    let mark = |run: &str| {
+        let file =
+            desk.files(&format!("{run}/hosts/0")).into_keys().find(|it| it.iter().count() == 3).unwrap();
+        postcard::to_stdvec(&warpsim_store::JobMark::new(file.iter().next().unwrap().to_str().unwrap()))
+            .unwrap()
+    };
+    let (ours, theirs) = (mark("out"), mark("other"));
+    for (name, mut bytes) in desk.files("other/hosts/0") {
+        let Some(at) = bytes.windows(theirs.len()).position(|it| it == theirs) else { continue };
+        bytes[at..at + ours.len()].copy_from_slice(&ours);
+        let checksum = blake3::hash(&bytes[CHECKSUM.end..]);
+        bytes[CHECKSUM].copy_from_slice(checksum.as_bytes());
+        std::fs::write(desk.path("other/hosts/0").join(name), bytes).unwrap();
+    }
+}
+
 #[test]
 fn windows_find_another_scenarios_events_states_or_figures() {
     for (change, objection) in [
@@ -31,6 +50,7 @@ fn windows_find_another_scenarios_events_states_or_figures() {
         let desk = Desk::new();
         desk.run("--sequential --until 20us --out out");
         desk.run(&format!("--sequential --until 20us --out other --set {change}"));
+        mark_as_ours(&desk);
         desk.shell("ours=$(dirname out/hosts/0/*/checkpoints); rm -r $ours; mv $(dirname other/hosts/0/*/checkpoints) $ours");
         desk.call("verify out --windows 1").ends_with(1, objection);
     }

@@ -163,9 +163,14 @@ fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
 /// The first that no other process has. Machines may share a home, and what else is in `out` is the user's.
 fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
     directory::make(out)?;
+    directory::require_own(out)?;
     for number in 0.. {
         let folder = out.join(format!("{SUBFOLDER}{number}"));
-        directory::make(&folder)?;
+        match directory::make(&folder) {
+            // It is another user's machine's, or is a file.
+            Err(Failure::BadInput(_)) if fs::symlink_metadata(&folder).is_ok() => continue,
+            made => made?,
+        }
         let lock = Lock::try_take(&folder.join(LOCK), true);
         if let Some(lock) = lock.while_(format_args!("locking {}", folder.display()))? {
             return Ok((directory::hold(&folder)?, lock));
