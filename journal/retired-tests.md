@@ -17,6 +17,7 @@ Each defect that independent checks have found has a script outside this reposit
 | tests | what became of them, and why |
 | --- | --- |
 | `default_algorithms.rs`, `laws_of_algorithms.rs`, and seven comparisons of a default with the best algorithm | Retired with the estimator. Tests that meant one algorithm now name it. |
+| `windows_find_another_scenarios_events_states_or_figures` | Ported after 0.3.0. Another job's checkpoint is now refused before any replay, so the test first gives the files this job's mark. Its demands are the same. |
 | Eight tests of units and cells that were guessed from a file's words | Retired with the guessing. What they accepted is refused, and two tests hold the refusals. |
 | Two tests of the warning for a mirrored wiring | They test the refusal, and `both_ways`. |
 | Five tests of faults that nobody notices | They say `silent = true`, and are otherwise unchanged. |

@@ -401,8 +401,8 @@ fn list_differences(found: &Job, job: &Job) -> String {
 pub fn job_in(out: &Path) -> io::Result<Job> {
     fs::enter(out, fs::Owners::Folders);
     let file = own::open(&out.join(JOB))?;
-    let (owner, job) = (file.metadata()?.uid(), serde_json::from_str::<Job>(&io::read_to_string(file)?)?);
-    job.large_files.values().try_for_each(|place| own::require_open_to(owner, place.as_ref()))?;
+    let (found, job) = (file.metadata()?, serde_json::from_str::<Job>(&io::read_to_string(file)?)?);
+    job.large_files.values().try_for_each(|place| own::require_open_to(&found, place.as_ref()))?;
     Ok(job)
 }
 

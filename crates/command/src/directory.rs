@@ -64,11 +64,15 @@ fn foreign(refusal: io::Error) -> Failure {
 
 /// Refuses a folder in which the user has put a file under one of these names, or has edited one.
 pub fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    names.iter().try_for_each(|name| refuse_if_foreign(fs::metadata(out.join(name))))?;
-    match require_outputs(out, names) {
-        Err(error) if own::is_refusal(&error) => Err(foreign(error)),
-        outcome => blame_users_file(out, outcome, format_args!("looking into {}", out.display())),
+    let outcome = match require_outputs(out, names) {
+        Err(error) if own::is_refusal(&error) => return Err(foreign(error)),
+        outcome => outcome,
+    };
+    // A link or another user's file is not the user's to move.
+    for name in names.iter().filter(|_| outcome.is_err()) {
+        refuse_if_foreign(fs::metadata(out.join(name)))?;
     }
+    blame_users_file(out, outcome, format_args!("looking into {}", out.display()))
 }
 
 /// Says how to go on if a user's file was in the way.

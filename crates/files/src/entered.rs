@@ -11,17 +11,17 @@ use crate::is_trusted;
 pub enum Owners {
     /// Nobody else's: it is a folder to work in.
     Own,
-    /// Its owner's: it is anybody's folder, to read. In one of root's, any user may have worked.
+    /// It is anybody's folder, to read. Colleagues may have added files, but its subfolders are its owner's, unless that is root.
     Folders,
     /// Anybody's: users share it.
     Any,
 }
 
 impl Owners {
-    pub(crate) fn include(self, user: u32, folders_owner: u32) -> bool {
+    pub(crate) fn include(self, user: u32, is_folder: bool, folders_owner: u32) -> bool {
         match self {
             Self::Own => is_trusted(user),
-            Self::Folders => is_trusted(user) || [0, user].contains(&folders_owner),
+            Self::Folders => !is_folder || is_trusted(user) || [0, user].contains(&folders_owner),
             Self::Any => true,
         }
     }

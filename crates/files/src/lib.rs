@@ -5,7 +5,7 @@
 //!
 //! - Another user's link leads only to that user's own folders and files.
 //! - Only plain files are opened, so no pipe is waited on.
-//! - Beneath a folder that has been [entered](enter), no link is followed at all, and all must be its owner's. Whoever
+//! - Beneath a folder that has been [entered](enter), no link is followed at all, and [owners](Owners) are checked. Whoever
 //!   unpacks an archive owns the links that came with it.
 //!
 //! The user's own links and root's may lead to a folder. The inputs that a user names, and the system's own files, are
@@ -30,8 +30,8 @@ pub use change::{
 pub use entered::{Owners, enter, enter_as_named};
 pub use look::{DirEntry, Look, canonicalize, has_lost_name, metadata, read_dir, symlink_metadata};
 pub use open::{
-    append, create, create_named, create_new, create_private, lock_file, open, open_dir, open_folder,
-    overwrite, read, read_to_string, write,
+    append, create, create_named, create_new, create_private, lock_file, open, open_anybodys, open_dir,
+    open_folder, overwrite, read, read_to_string, write,
 };
 pub use refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, is_refusal, is_trusted, refuse};
 pub use walk::{Place, inside, is_exposed};

@@ -13,6 +13,12 @@ use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, NOT_PLAIN, is_refusal
 use crate::walk::{Place, Reached, is_foreign_hard_link, split};
 
 fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
+    let (folder, file, owner) = open_whoever_owns(path, flags, mode)?;
+    folder.require_owner(owner, false, path).map(|()| file)
+}
+
+/// It comes with its folder and its owner.
+fn open_whoever_owns(path: &Path, flags: OFlags, mode: u32) -> io::Result<(Reached, File, u32)> {
     let (folder, Some(name)) = split(path)? else { return Err(Errno::ISDIR.into()) };
     let writes = flags != OFlags::RDONLY;
     if writes {
@@ -24,7 +30,7 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
         Err(Errno::LOOP) => return refuse(path, A_LINK),
         Err(Errno::NXIO) => return refuse(path, NOT_PLAIN),
         Err(Errno::ACCESS) if let Ok(found) = statat(&folder.end, name, AtFlags::SYMLINK_NOFOLLOW) => {
-            folder.require_owner(found.st_uid, path)?;
+            folder.require_owner(found.st_uid, false, path)?;
             return Err(Errno::ACCESS.into());
         }
         opened => File::from(opened?),
@@ -35,13 +41,18 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
         () if !found.is_file() => refuse(path, NOT_PLAIN),
         () if writes && !is_trusted(found.uid()) => refuse(path, ANOTHER_USERS),
         () if is_foreign_hard_link(found.nlink() > 1, found.uid(), folders_owner) => refuse(path, A_LINK),
-        () => folder.require_owner(found.uid(), path).map(|()| file),
+        () => Ok((folder, file, found.uid())),
     }
 }
 
 /// Opens a file, to read it.
 pub fn open(path: &Path) -> io::Result<File> {
     open_with(path, OFlags::RDONLY, 0)
+}
+
+/// Likewise one that a colleague may have added to the user's own folder. Only a receipt may make the caller trust it.
+pub fn open_anybodys(path: &Path) -> io::Result<File> {
+    open_whoever_owns(path, OFlags::RDONLY, 0).map(|(_, file, _)| file)
 }
 
 /// All of a file.

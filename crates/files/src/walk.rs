@@ -74,10 +74,12 @@ impl Reached {
                 next => next,
             };
             walk.go_to(next?)?;
-            if walk.kind() == FileType::Symlink {
-                return refuse(&so_far, A_LINK);
+            match walk.kind() {
+                FileType::Symlink => return refuse(&so_far, A_LINK),
+                FileType::Fifo => return refuse(&so_far, NOT_PLAIN),
+                _ => {}
             }
-            walk.require_owner(walk.found.st_uid, &so_far)?;
+            walk.require_owner(walk.found.st_uid, walk.kind() == FileType::Directory, &so_far)?;
         }
         if last == OFlags::DIRECTORY && walk.kind() != FileType::Directory {
             return Err(Errno::NOTDIR.into());
@@ -140,8 +142,11 @@ impl Reached {
     }
 
     /// Refuses a thing of this user's here, if the folder that was entered should have none.
-    pub fn require_owner(&self, user: u32, path: &Path) -> io::Result<()> {
-        match self.beneath.is_none_or(|(owners, folders_owner)| owners.include(user, folders_owner)) {
+    pub fn require_owner(&self, user: u32, is_folder: bool, path: &Path) -> io::Result<()> {
+        match self
+            .beneath
+            .is_none_or(|(owners, folders_owner)| owners.include(user, is_folder, folders_owner))
+        {
             true => Ok(()),
             false => refuse(path, ANOTHER_USERS),
         }

@@ -166,7 +166,7 @@ impl Receipts {
 
 /// Whether something that has no receipt has this name.
 fn is_users(out: &Path, name: &Path) -> io::Result<bool> {
-    match unless_absent(own::open(&out.join(name))) {
+    match unless_absent(fs::open_anybodys(&out.join(name))) {
         Ok(None) => Ok(false),
         Ok(Some(file)) => Ok(!receipt(out, name, file)?.try_is_present()?),
         Err(error) if own::is_refusal(&error) => Ok(true),

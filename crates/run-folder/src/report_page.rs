@@ -32,11 +32,16 @@ pub fn with_receipt(page: &str) -> String {
 }
 
 fn examine(out: &Path) -> io::Result<Page> {
-    let bytes = match unless_absent(own::read(&out.join(REPORT))) {
+    let mut bytes = Vec::new();
+    let read = fs::open_anybodys(&out.join(REPORT))
+        .and_then(|mut page| io::Read::read_to_end(&mut page, &mut bytes));
+    let found = match unless_absent(read) {
         Err(error) if own::is_refusal(&error) => return Err(in_the_way(REPORT.as_ref())),
-        bytes => bytes?,
+        found => found?,
     };
-    let Some(bytes) = bytes else { return Ok(Page::Absent) };
+    if found.is_none() {
+        return Ok(Page::Absent);
+    }
     let text = String::from_utf8(bytes).unwrap_or_default();
     match text.rfind(RECEIPT).map(|end| text.split_at(end)) {
         Some((page, receipt)) if receipt == receipt_of(page) => Ok(Page::AsDrawn),

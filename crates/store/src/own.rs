@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
+use nix::unistd::{Gid, User, getgrouplist};
 use warpsim_files::{self as fs, A_LINK, ANOTHER_USERS, Permissions, outside, refuse};
 pub use warpsim_files::{
     append, create, has_lost_name, inside, is_refusal, is_trusted, lock_file, open, open_folder, overwrite,
@@ -13,21 +14,37 @@ pub use warpsim_files::{
 use crate::make_folder;
 
 const OTHERS_MAY_WRITE: u32 = 0o022;
-const OTHERS_MAY_LOOK: u32 = 0o055;
+const ALL_MAY_LOOK: u32 = 0o005;
+const GROUP_MAY_LOOK: u32 = 0o050;
 const STICKY: u32 = 0o1000;
 
-/// Refuses a path that another `user`'s run names, if it leads to what somebody else keeps private. It does so whether or
+/// Refuses a path that another user's `job` names, if it leads to what somebody else keeps private. It does so whether or
 /// not there is such a file in a private folder.
-pub fn require_open_to(user: u32, path: &Path) -> io::Result<()> {
+pub fn require_open_to(job: &fs::Metadata, path: &Path) -> io::Result<()> {
+    let user = job.uid();
     if is_trusted(user) {
         return Ok(());
     }
     let nearest = std::path::absolute(path)?.ancestors().find_map(|step| outside::canonicalize(step).ok());
-    let is_private = |found: fs::Metadata| found.uid() != user && found.mode() & OTHERS_MAY_LOOK == 0;
-    match nearest.unwrap_or_default().ancestors().flat_map(outside::metadata).any(is_private) {
+    let groups = groups_of(user).unwrap_or_default();
+    let is_private = |step: &Path| {
+        outside::metadata(step).is_ok_and(|found| {
+            // With a list of further users, the group's bits are the most that any of those may do.
+            let has_list = rustix::fs::getxattr(step, "system.posix_acl_access", &mut [0; 0]).is_ok();
+            let is_in_group = has_list || found.gid() == job.gid() || groups.contains(&found.gid().into());
+            found.uid() != user
+                && found.mode() & (ALL_MAY_LOOK | if is_in_group { GROUP_MAY_LOOK } else { 0 }) == 0
+        })
+    };
+    match nearest.unwrap_or_default().ancestors().any(is_private) {
         true => refuse(path, "is named by another user's run, and is closed to that user"),
         false => Ok(()),
     }
+}
+
+fn groups_of(user: u32) -> Option<Vec<Gid>> {
+    let User { name, gid, .. } = User::from_uid(user.into()).ok()??;
+    getgrouplist(&std::ffi::CString::new(name).ok()?, gid).ok()
 }
 
 /// Makes a folder of the user's own if need be. If others may write in it, it is made sticky, so that they can't swap what is in it.

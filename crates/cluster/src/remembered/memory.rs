@@ -76,7 +76,10 @@ impl Contents {
 /// Tries a few times, since what a failed read hides may be the only record of a commit.
 fn persist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
     PAUSES.iter().fold(read(), |last, &pause| {
-        last.or_else(|_| {
+        last.or_else(|error| {
+            if own::is_refusal(&error) {
+                return Err(error);
+            }
             thread::sleep(pause);
             read()
         })
@@ -86,8 +89,10 @@ fn persist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
 /// The last commit of the job that is recorded in a host's or a launcher's folder.
 pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
     let store = folder.join(job);
-    persist(|| Store::last_recorded(&store))
-        .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
+    persist(|| Store::last_recorded(&store)).map_err(|error| match own::is_refusal(&error) {
+        true => Error::BadInput(error.to_string()),
+        false => Error::Other(format!("can't list {}: {error}", store.display())),
+    })
 }
 
 /// What a host's folder remembers of the job's runs.

@@ -85,3 +85,18 @@ fn no_trace_takes_the_name_of_a_chakra_traces_file_of_groups() {
     desk.call("trace out").ends_with(2, "Chakra");
     desk.call("trace out --out step.json").ends_with(0, "");
 }
+
+#[test]
+fn a_colleagues_page_and_explanation_are_not_in_their_owners_way() {
+    if !has_root() {
+        return;
+    }
+    let desk = Desk::new();
+    desk.run("--sequential --out out");
+    ["explain out", "report out"].iter().for_each(|command| drop(desk.call(command).ends_with(0, "")));
+    desk.shell("chown 65534 out/report.html out/explanation*");
+    desk.call("report out").ends_with(0, "");
+    desk.shell("chown 65534 out/report.html");
+    desk.run("--sequential --overwrite --set seed=2 --out out");
+    assert!(!desk.path("out/report.html").exists() && !desk.path("out/explanation.json").exists());
+}

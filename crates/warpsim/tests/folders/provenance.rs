@@ -101,6 +101,18 @@ fn another_users_job_leads_to_no_file_that_is_closed_to_them() {
     desk.call("verify out").ends_with(2, "is closed to that user");
 }
 
+#[test]
+fn a_colleagues_job_can_name_no_file_that_only_another_group_may_read() {
+    if !has_root() {
+        return;
+    }
+    let desk = run_that_names_a_private_file();
+    desk.shell("chown -R 65534:65534 out; chmod 640 private.csv");
+    desk.call("verify out").ends_with(2, "is closed to that user");
+    desk.shell("chgrp 65534 private.csv");
+    desk.call("verify out").ends_with(1, "is not the file that the run began with");
+}
+
 /// A sweep of two seeds, during which a shell command is run: once the first run is over, and before the table is read.
 fn sweep_around(command: &str) -> (Desk, Option<i32>) {
     let desk = failing_writes::desk();

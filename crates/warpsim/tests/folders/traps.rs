@@ -33,15 +33,21 @@ fn paths_in(line: &str, desk: &Desk) -> Vec<PathBuf> {
     pieces.chunks_exact(2).map(path).collect()
 }
 
-/// What it looks for, reads or writes in `out`. Of names that differ only in their numbers, it has one.
+/// What it looks for, reads or writes in `out`.
 fn names_touched(desk: &Desk, arguments: &str) -> BTreeSet<PathBuf> {
+    desk.shell("rm -rf out; cp -a before out");
     let mut watched = Command::new("strace");
     watched.args(["-f", "--seccomp-bpf", "--decode-fds=path", "--trace=%file", "-o", "calls", WARPSIM]);
     desk.spawn(watched, arguments).finish().ends_with(0, "");
     let (calls, out) = (desk.read("calls"), desk.path("out"));
     let paths = calls.lines().flat_map(|line| paths_in(line, desk));
-    let mut names = Vec::from_iter(paths.filter_map(|path| Some(path.strip_prefix(&out).ok()?.to_owned())));
-    names.retain(|name| name.file_name().is_some());
+    let names = paths.filter_map(|path| Some(path.strip_prefix(&out).ok()?.to_owned()));
+    names.filter(|name| name.file_name().is_some()).collect()
+}
+
+/// Those that it touches each time, since nobody can guess a random one. Of names that differ only in their numbers, it has one.
+fn names_to_try(desk: &Desk, arguments: &str) -> BTreeSet<PathBuf> {
+    let mut names = Vec::from_iter(&names_touched(desk, arguments) & &names_touched(desk, arguments));
     names.sort_by_cached_key(|name| {
         let mut hasher = DefaultHasher::new();
         (SEED, name).hash(&mut hasher);
@@ -86,12 +92,17 @@ fn plant(desk: &Desk, name: &Path, is_pipe: bool) {
     missing.into_iter().chain([&*path]).for_each(|it| lchown(it, Some(STRANGER), None).unwrap());
 }
 
-/// The command begins each time with the `out` that is there now. If it ends well, it has the same `answer` as with no trap.
+/// The command begins each time with the `out` that is there now. If it ends well, the files of its `answer` are as with no trap.
 fn assert_no_trap_works(desk: &Desk, arguments: &str, answer: Option<&str>) {
     desk.shell("mkdir -p -m 1777 out; cp -a out before");
-    let names = names_touched(desk, arguments);
+    let names = names_to_try(desk, arguments);
     assert!(names.len() > 3, "it has touched only {names:?}");
-    let read_answer = || answer.map(|name| desk.read(name));
+    let read_answer = || {
+        answer.map(|files| {
+            desk.shell(&format!("cat {files} > answer"));
+            desk.read("answer")
+        })
+    };
     let (sound, watcher) =
         (read_answer(), inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap());
     make_twin(desk, &names);
@@ -149,13 +160,17 @@ fn a_run_that_replaces_another_falls_into_none() {
 #[test]
 fn a_new_sweep_falls_into_none() {
     let Some(desk) = desk_after(&[]) else { return };
-    assert_no_trap_works(&desk, &format!("{SWEEP} --out out"), Some("out/results.csv"));
+    assert_no_trap_works(&desk, &format!("{SWEEP} --out out"), Some("out/runs/*/result.json"));
 }
 
 #[test]
 fn a_sweep_that_grows_and_its_readers_fall_into_none() {
     let Some(desk) = desk_after(&[SWEEP]) else { return };
-    assert_no_trap_works(&desk, "sweep design.toml --seeds 2 --workers 1 --out out", Some("out/results.csv"));
+    assert_no_trap_works(
+        &desk,
+        "sweep design.toml --seeds 2 --workers 1 --out out",
+        Some("out/runs/*/result.json"),
+    );
     assert_no_trap_works_on_readers(&desk, &["report out"]);
 }
 
