@@ -14,6 +14,10 @@ use warpsim_store::own;
 
 use crate::unreadable::{Unreadable, exists};
 
+/// No network has more routers and endpoints. A table of more rows, such as that of links, has figures that take room.
+const MOST_ROWS_OF_ANY_SIZE: u64 = 1 << 24;
+const MOST_ROWS_IN_A_BYTE: u64 = 8;
+
 /// Gives each word of a column a number.
 type Label<'a> = dyn FnMut(&[u8]) -> f64 + 'a;
 
@@ -21,6 +25,7 @@ type Label<'a> = dyn FnMut(&[u8]) -> f64 + 'a;
 /// that the run of an older version still gets what charts it can.
 pub struct Table {
     path: PathBuf,
+    bytes: u64,
     file: Option<SerializedFileReader<File>>,
 }
 
@@ -29,7 +34,8 @@ impl Table {
     pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
         let path = folder.join(format!("{name}.parquet"));
         let file = exists(&path)?.then(|| decode(|| open_file(&path))).transpose();
-        Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
+        let (file, bytes) = file.map_err(|error| Unreadable::new(&path, error))?.unzip();
+        Ok(Self { file, bytes: bytes.unwrap_or(0), path })
     }
 
     pub(crate) fn rows(&self) -> usize {
@@ -44,12 +50,14 @@ impl Table {
 
     /// Some columns of numbers, row by row. A null is NaN.
     pub fn numbers<const N: usize>(&self, names: [&str; N]) -> Result<Vec<[f64; N]>, Unreadable> {
+        self.require_room_for(self.rows())?;
         let mut rows = Vec::new();
         self.scan(names, &[], |row| rows.push(row)).map(|()| rows)
     }
 
     /// A column of words, each as its place among `words`.
     pub(crate) fn labels(&self, name: &str, words: &[&str]) -> Result<Vec<usize>, Unreadable> {
+        self.require_room_for(self.rows())?;
         let mut places = Vec::new();
         self.scan([name], words, |[place]| places.push(place as usize)).map(|()| places)
     }
@@ -70,6 +78,7 @@ impl Table {
 
     /// A column of text.
     pub(crate) fn texts(&self, name: &str) -> Result<Vec<String>, Unreadable> {
+        self.require_room_for(self.rows())?;
         let mut texts = Vec::new();
         let mut keep = |text: &[u8]| {
             texts.push(String::from_utf8_lossy(text).into_owned());
@@ -77,6 +86,17 @@ impl Table {
         };
         self.scan_with([name], &mut keep, drop)?;
         if texts.len() == self.rows() { Ok(texts) } else { Err(self.damaged()) }
+    }
+
+    /// A small file can claim more rows than any memory holds, so that is checked before any are kept.
+    fn require_room_for(&self, rows: usize) -> Result<(), Unreadable> {
+        match rows as u64 <= MOST_ROWS_OF_ANY_SIZE.max(MOST_ROWS_IN_A_BYTE * self.bytes) {
+            true => Ok(()),
+            false => Err(Unreadable::new(
+                &self.path,
+                format!("it has {rows} rows in {} bytes, so no run wrote it", self.bytes),
+            )),
+        }
     }
 
     /// The error for a table whose numbers no run can have written.
@@ -94,6 +114,7 @@ impl Table {
         let places = names.map(|name| self.columns().iter().position(|&found| found == name));
         for (group, metadata) in file.metadata().row_groups().iter().enumerate() {
             let rows = metadata.num_rows() as usize;
+            self.require_room_for(rows)?;
             let mut read = |place| decode(|| read_column(&*file.get_row_group(group)?, place, label));
             let column = |(name, place): (&str, Option<usize>)| match place.map(&mut read) {
                 None => Ok(Vec::new()),
@@ -134,11 +155,16 @@ fn damaged() -> ParquetError {
     ParquetError::General("it is damaged".into())
 }
 
-/// A file has two counts of its rows, which must agree.
-fn open_file(path: &Path) -> Result<SerializedFileReader<File>> {
-    let file = SerializedFileReader::new(own::open(path)?)?;
+/// A file has two counts of its rows, which must agree. It comes with its size.
+fn open_file(path: &Path) -> Result<(SerializedFileReader<File>, u64)> {
+    let file = own::open(path)?;
+    let (bytes, file) = (file.metadata()?.len(), SerializedFileReader::new(file)?);
     let in_groups: i128 = file.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
-    if in_groups == file.metadata().file_metadata().num_rows().into() { Ok(file) } else { Err(damaged()) }
+    if in_groups == file.metadata().file_metadata().num_rows().into() {
+        Ok((file, bytes))
+    } else {
+        Err(damaged())
+    }
 }
 
 fn read_column(group: &dyn RowGroupReader, place: usize, label: &mut Label) -> Result<Vec<f64>> {

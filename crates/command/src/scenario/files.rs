@@ -113,7 +113,7 @@ fn read_file(path: &Path) -> io::Result<Vec<u8>> {
 pub fn read_text(path: &Path) -> io::Result<String> {
     let mut text = String::new();
     text.try_reserve_exact(fs::metadata(path)?.len() as usize)?;
-    Decoded::new(Contents::of(NamedFile::open(path)?, LARGEST_UNPACKED)?)
+    Decoded::whole(Contents::of(NamedFile::open(path)?, LARGEST_UNPACKED)?)
         .try_for_each(|piece| piece.map(|piece| text += &piece))?;
     Ok(text)
 }

@@ -5,6 +5,8 @@ use std::io::{self, Read};
 use encoding_rs::{Decoder, DecoderResult};
 
 const BYTES_AT_ONCE: u64 = 1 << 20;
+/// Of a file that is read in pieces, and so may be of any length.
+const LONGEST_LINE: usize = 256 << 20;
 
 /// The text, in pieces of whole lines.
 pub(super) struct Decoded<R> {
@@ -14,14 +16,30 @@ pub(super) struct Decoded<R> {
     /// How many lines have been given out, and the beginning of the next.
     lines: usize,
     rest: String,
+    longest_line: usize,
 }
 
 impl<R: Read> Decoded<R> {
     pub fn new(source: R) -> Self {
-        Self { source, decoder: Some(encoding_rs::UTF_8.new_decoder()), lines: 0, rest: String::new() }
+        Self {
+            source,
+            decoder: Some(encoding_rs::UTF_8.new_decoder()),
+            lines: 0,
+            rest: String::new(),
+            longest_line: LONGEST_LINE,
+        }
+    }
+
+    /// For a file whose whole length has a limit. It may be all on one line.
+    pub fn whole(source: R) -> Self {
+        Self { longest_line: usize::MAX, ..Self::new(source) }
     }
 
     fn read_on(&mut self, mut decoder: Decoder) -> io::Result<String> {
+        if self.rest.len() > self.longest_line {
+            let problem = format!("line {} is over {} MiB long", self.lines + 1, LONGEST_LINE >> 20);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+        }
         let (mut bytes, old) = (Vec::with_capacity(BYTES_AT_ONCE as usize), self.rest.len());
         let is_last =
             (self.source.by_ref().take(BYTES_AT_ONCE).read_to_end(&mut bytes)? as u64) < BYTES_AT_ONCE;

@@ -19,9 +19,18 @@ const ZOO_SPEEDS: [&str; 3] = ["LinkSpeedRaw", "LinkSpeed", "LinkSpeedUnits"];
 const MOST_EXPANDED: usize = 1 << 26;
 /// The parser lets one reference lead to so many.
 const MOST_NESTED_REFERENCES: usize = 256;
+/// Every node and edge is given each key's default.
+const MOST_KEYS: usize = 1024;
+const LONGEST_DEFAULT: usize = 1024;
+/// The parser makes room for them all at once.
+const MOST_TAGS: usize = 1 << 25;
+const LABEL_KEYS: [&str; 2] = ["name", "label"];
 
 pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
     check_entities(text)?;
+    if text.bytes().filter(|&byte| byte == b'<').count() > MOST_TAGS {
+        return Err(at(1, "write it as a list of edges")(format!("it has over {MOST_TAGS} tags")));
+    }
     let document =
         Document::parse_with_options(text, ParsingOptions { allow_dtd: true, ..Default::default() })
             .map_err(|error| at(error.pos().row, FORM)(format!("it is not XML: {error}")))?;
@@ -34,13 +43,23 @@ pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
         return Err(blame(other, "a second graph or a hyperedge can't be read".into()));
     }
     let keys = Vec::from_iter(all("key"));
+    let is_too_long =
+        |key: &&Element| children(**key, "default").any(|it| text_of(it).len() > LONGEST_DEFAULT);
+    if let Some(&key) = keys.get(MOST_KEYS).or(keys.iter().find(is_too_long)) {
+        let problem = format!("it has over {MOST_KEYS} keys, or a default of over {LONGEST_DEFAULT} bytes");
+        return Err(at(line(key), "remove the keys that say nothing about the network")(problem));
+    }
     // A node that holds a graph is only a box around other nodes.
     let elements = Vec::from_iter(all("node").filter(|&node| children(node, "graph").next().is_none()));
     let ids = Vec::from_iter(elements.iter().map(|node| node.attribute("id").unwrap_or_default()));
     let tells_kind =
         |name: &str| options.endpoint_prefix.is_none() && KIND_KEYS.contains(&name.to_lowercase().as_str());
-    let data =
-        elements.iter().map(|&node| attributes(node, &keys, tells_kind).map_err(at(line(node), ONE_DEFAULT)));
+    let is_of_nodes =
+        |key: &Element| name_of(*key).is_some_and(|name| tells_kind(name) || LABEL_KEYS.contains(&name));
+    let node_keys = Vec::from_iter(keys.iter().copied().filter(is_of_nodes));
+    let data = elements
+        .iter()
+        .map(|&node| attributes(node, &node_keys, tells_kind).map_err(at(line(node), ONE_DEFAULT)));
     let data = data.collect::<Result<Vec<_>, _>>()?;
     let labels = Vec::from_iter(elements.iter().zip(&data).filter_map(|(&node, data)| label(node, data)));
     // Ids such as `n0` are the writer's, and the labels are the user's.
@@ -92,6 +111,10 @@ fn children<'a, 't>(element: Element<'a, 't>, tag: &'static str) -> impl Iterato
     element.children().filter(move |child| child.has_tag_name(tag))
 }
 
+fn name_of<'a>(key: Element<'a, '_>) -> Option<&'a str> {
+    key.attribute("attr.name").or(key.attribute("id"))
+}
+
 /// Without its comments.
 fn text_of(element: Element) -> String {
     let parts = element.children().filter(Element::is_text).filter_map(|part| part.text());
@@ -106,10 +129,7 @@ fn attributes<'a>(
 ) -> Result<Vec<(&'a str, String)>, String> {
     let applies =
         |key: &&Element| key.attribute("for").is_none_or(|tag| tag == "all" || element.has_tag_name(tag));
-    let keys = keys
-        .iter()
-        .filter(applies)
-        .filter_map(|&key| Some((key.attribute("attr.name").or(key.attribute("id"))?, key)));
+    let keys = keys.iter().filter(applies).filter_map(|&key| Some((name_of(key)?, key)));
     let mut data = HashMap::default();
     for given in children(element, "data") {
         data.entry(given.attribute("key")).or_insert(given);
@@ -153,7 +173,7 @@ fn borrowed<'a>(data: &'a [(&str, String)]) -> Vec<Attribute<'a>> {
 }
 
 fn label(node: Element, data: &[(&str, String)]) -> Option<String> {
-    let given = data.iter().find(|(key, _)| ["name", "label"].contains(key)).map(|(_, value)| value.clone());
+    let given = data.iter().find(|(key, _)| LABEL_KEYS.contains(key)).map(|(_, value)| value.clone());
     let in_yed = || node.descendants().find(|element| element.has_tag_name("NodeLabel")).map(text_of);
     given.or_else(in_yed).filter(|label| !label.is_empty() && !label.contains('\n'))
 }

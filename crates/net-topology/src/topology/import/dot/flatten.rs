@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 
-use super::syntax::{Attribute, FORM, Graph, Group, Statement, Subject, Text};
+use super::syntax::{self, Attribute, FORM, Graph, Group, Statement, Subject, Text};
 use crate::text_file::{Flaw, LineIndex, at};
 
 /// `{…} -- {…}` makes many links of few words.
@@ -60,16 +60,26 @@ pub struct Flattened {
 }
 
 impl Flattened {
-    pub fn new(graph: &Graph, text: &str) -> Result<Self, Flaw> {
+    pub fn new(text: &str) -> Result<(Self, Graph), Flaw> {
         let mut flat = Self { lines: LineIndex::new(text), file_size: text.len(), ..Self::default() };
-        flat.add_all(&graph.statements, Defaults::default(), graph)?;
-        Ok(flat)
+        let mut defaults = Defaults::default();
+        let graph = syntax::parse(text, |graph, statement| {
+            flat.add_all(std::slice::from_ref(statement), &mut defaults, graph)?;
+            match flat.nodes.len().max(flat.subgraphs.len()) > MOST_EDGES {
+                true => {
+                    let line = flat.lines.line_at(text.len() - statement.rest);
+                    Err(at(line, "make it smaller")(format!("it has over {MOST_EDGES} nodes or subgraphs")))
+                }
+                false => Ok(()),
+            }
+        })?;
+        Ok((flat, graph))
     }
 
     fn add_all(
         &mut self,
         statements: &[Statement],
-        mut defaults: Defaults,
+        defaults: &mut Defaults,
         graph: &Graph,
     ) -> Result<(), Flaw> {
         for Statement { rest, subject, attributes } in statements {
@@ -85,7 +95,7 @@ impl Flattened {
                 }
                 Subject::Chain(groups) => {
                     let is_about_nodes = matches!(groups[..], [Group::Nodes(_)]);
-                    let groups = groups.iter().map(|group| self.nodes_of(group, &defaults, line, graph));
+                    let groups = groups.iter().map(|group| self.nodes_of(group, defaults, line, graph));
                     let groups = groups.collect::<Result<Vec<_>, _>>()?;
                     for &node in groups[0].iter().take_while(|_| is_about_nodes) {
                         set(&mut self.nodes[node].attributes, attributes, line)?;
@@ -123,7 +133,7 @@ impl Flattened {
             set(all, &Vec::from_iter(BTreeMap::clone(own)), line)?;
         }
         self.open.push(place);
-        self.add_all(statements, defaults, graph)?;
+        self.add_all(statements, &mut defaults, graph)?;
         self.open.pop();
         Ok(self.subgraphs[place].nodes.clone())
     }

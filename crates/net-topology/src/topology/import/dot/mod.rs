@@ -19,8 +19,7 @@ pub fn begins(text: &str) -> bool {
 }
 
 pub fn parse(text: &str, options: Options) -> Result<Builder, Flaw> {
-    let parsed = syntax::parse(text)?;
-    let Flattened { nodes, edges, .. } = Flattened::new(&parsed, text)?;
+    let (Flattened { nodes, edges, .. }, parsed) = Flattened::new(text)?;
     let mut graph = Graph::new(options);
     for node in &nodes {
         graph.add_node(&node.is, &node.attributes(), node.line).map_err(at(node.line, FORM))?;

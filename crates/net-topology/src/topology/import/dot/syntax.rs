@@ -1,10 +1,11 @@
 //! DOT's grammar, as Graphviz reads it. No subgraph is parsed twice, so the time follows the file's size.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use winnow::ascii::{multispace1, till_line_ending};
 use winnow::combinator::{
-    alt, cut_err, delimited, opt, preceded, repeat, separated, separated_pair, terminated,
+    alt, cut_err, delimited, eof, opt, preceded, repeat, separated, separated_pair, terminated,
 };
 use winnow::error::{StrContext, StrContextValue};
 use winnow::token::{any, none_of, take, take_until, take_while};
@@ -16,6 +17,10 @@ pub const FORM: &str = "write a graph such as `graph { a -- b [latency=\"50ns\",
 
 /// Of braces, with the graph's own.
 const DEEPEST: u32 = 8;
+/// The graph's own statements are given out one by one, so only their time needs a limit.
+const MOST_STATEMENTS: usize = 1 << 23;
+/// But each is held whole, with its names, its attributes and the statements of its subgraphs.
+const MOST_PARTS: usize = 1 << 22;
 const KEYWORDS: [&str; 6] = ["strict", "graph", "digraph", "subgraph", "node", "edge"];
 
 type Error = winnow::error::ErrMode<winnow::error::ContextError>;
@@ -26,7 +31,6 @@ pub type Attribute = (Text, Text);
 pub struct Graph {
     pub is_strict: bool,
     pub is_directed: bool,
-    pub statements: Vec<Statement>,
 }
 
 pub struct Statement {
@@ -49,61 +53,114 @@ pub enum Group {
     Subgraph(Option<Text>, Vec<Statement>),
 }
 
-pub fn parse(text: &str) -> Result<Graph, Flaw> {
-    let kind = alt((keyword("graph").value(false), keyword("digraph").value(true)));
-    let head = (opt(keyword("strict")), kind.context(expected("`graph` or `digraph`")), opt(id));
-    let parsed = (space, head, |input: &mut &str| body(input, 1)).parse(text);
-    let ((), (strict, is_directed, _), statements) = parsed.map_err(|error| {
-        let rest = &text[error.offset()..];
+/// Where the parser is in one of the graph's own statements.
+#[derive(Clone, Copy)]
+struct Within<'a> {
+    depth: u32,
+    parts: &'a Cell<usize>,
+}
+
+impl Within<'_> {
+    fn counted<'t, T>(self, mut part: impl Parser<&'t str, T, Error>) -> impl Parser<&'t str, T, Error> {
+        move |input: &mut &'t str| {
+            let part = part.parse_next(input)?;
+            self.parts.set(self.parts.get() + 1);
+            if self.parts.get() > MOST_PARTS { give_up(input, "parts") } else { Ok(part) }
+        }
+    }
+}
+
+fn give_up<T>(input: &mut &str, limit: &'static str) -> ModalResult<T> {
+    cut_err(winnow::combinator::fail).context(StrContext::Label(limit)).parse_next(input)
+}
+
+/// Shows each of the graph's own statements to `take`, as soon as it has been read.
+pub fn parse(
+    text: &str,
+    mut take: impl FnMut(&Graph, &Statement) -> Result<(), Flaw>,
+) -> Result<Graph, Flaw> {
+    let flaw = |rest: &str, error: Error| {
+        let (offset, error) = (text.len() - rest.len(), error.into_inner().unwrap_or_default());
         let found = rest.lines().next().map_or("the end of the file".into(), |rest| format!("`{rest:.40}`"));
-        let column = text[..error.offset()].chars().rev().take_while(|&c| c != '\n').count() + 1;
-        let problem = match error.inner().context().next() {
-            Some(StrContext::Label(_)) => format!("its braces are nested more than {DEEPEST} deep"),
+        let column = text[..offset].chars().rev().take_while(|&c| c != '\n').count() + 1;
+        let problem = match error.context().next() {
+            Some(StrContext::Label("depth")) => format!("its braces are nested more than {DEEPEST} deep"),
+            Some(StrContext::Label("parts")) => {
+                format!("one statement or subgraph has over {MOST_PARTS} parts")
+            }
+            Some(StrContext::Label(_)) => format!("it has over {MOST_STATEMENTS} statements"),
             Some(StrContext::Expected(wanted)) => {
                 format!("expected {wanted} in column {column}, and found {found}")
             }
             _ => format!("{found} follows the graph"),
         };
-        at(LineIndex::new(text).line_at(error.offset()), FORM)(problem)
-    })?;
-    Ok(Graph { is_strict: strict.is_some(), is_directed, statements })
-}
-
-fn body(input: &mut &str, depth: u32) -> ModalResult<Vec<Statement>> {
-    symbol("{").context(expected("`{`")).parse_next(input)?;
-    if depth > DEEPEST {
-        return cut_err(winnow::combinator::fail).context(StrContext::Label("depth")).parse_next(input);
+        at(LineIndex::new(text).line_at(offset), FORM)(problem)
+    };
+    let (input, parts) = (&mut &*text, Cell::new(0));
+    let kind = alt((keyword("graph").value(false), keyword("digraph").value(true)));
+    let head = (opt(keyword("strict")), kind.context(expected("`graph` or `digraph`")), opt(id));
+    let (strict, is_directed, _) =
+        delimited(space, head, opening).parse_next(input).map_err(|error| flaw(input, error))?;
+    let graph = Graph { is_strict: strict.is_some(), is_directed };
+    for _ in 0..=MOST_STATEMENTS {
+        parts.set(0);
+        let next =
+            opt(|input: &mut &str| statement(input, Within { depth: 1, parts: &parts })).parse_next(input);
+        match next.map_err(|error| flaw(input, error))? {
+            Some(statement) => take(&graph, &statement)?,
+            None => {
+                return (closing, eof).parse_next(input).map(|_| graph).map_err(|error| flaw(input, error));
+            }
+        }
     }
-    let statements = repeat(0.., terminated(|input: &mut &str| statement(input, depth), opt(symbol(";"))));
-    terminated(statements, cut_err(symbol("}")).context(expected("a statement or `}`"))).parse_next(input)
+    give_up(input, "statements").map_err(|error| flaw(input, error))
 }
 
-fn statement(input: &mut &str, depth: u32) -> ModalResult<Statement> {
+fn opening(input: &mut &str) -> ModalResult<()> {
+    symbol("{").context(expected("`{`")).parse_next(input)
+}
+
+fn closing(input: &mut &str) -> ModalResult<()> {
+    cut_err(symbol("}")).context(expected("a statement or `}`")).parse_next(input)
+}
+
+fn body(input: &mut &str, within: Within) -> ModalResult<Vec<Statement>> {
+    opening(input)?;
+    if within.depth > DEEPEST {
+        return give_up(input, "depth");
+    }
+    terminated(repeat(0.., within.counted(|input: &mut &str| statement(input, within))), closing)
+        .parse_next(input)
+}
+
+fn statement(input: &mut &str, within: Within) -> ModalResult<Statement> {
     let rest = input.len();
-    let chain = separated(1.., |input: &mut &str| group(input, depth), alt((symbol("--"), symbol("->"))));
+    let group = within.counted(|input: &mut &str| group(input, within));
     let subject = alt((
         keyword("graph").map(|()| Subject::Graph),
         keyword("node").map(|()| Subject::LaterNodes),
         keyword("edge").map(|()| Subject::LaterEdges),
         attribute.map(|_| Subject::Graph),
-        chain.map(Subject::Chain),
+        separated(1.., group, alt((symbol("--"), symbol("->")))).map(Subject::Chain),
     ));
-    let (subject, lists): (_, Vec<_>) = (subject, repeat(0.., attribute_list)).parse_next(input)?;
+    let lists = repeat(0.., within.counted(|input: &mut &str| attribute_list(input, within)));
+    let (subject, lists): (_, Vec<_>) = terminated((subject, lists), opt(symbol(";"))).parse_next(input)?;
     Ok(Statement { rest, subject, attributes: lists.concat() })
 }
 
-fn group(input: &mut &str, depth: u32) -> ModalResult<Group> {
+fn group(input: &mut &str, within: Within) -> ModalResult<Group> {
     let port = repeat::<_, _, (), _, _>(0..=2, (symbol(":"), id));
-    let subgraph = (opt(preceded(keyword("subgraph"), opt(id))), |input: &mut &str| body(input, depth + 1));
+    let inner = Within { depth: within.depth + 1, ..within };
+    let subgraph = (opt(preceded(keyword("subgraph"), opt(id))), |input: &mut &str| body(input, inner));
     alt((
-        separated(1.., terminated(id, port), symbol(",")).map(Group::Nodes),
+        separated(1.., terminated(within.counted(id), port), symbol(",")).map(Group::Nodes),
         subgraph.map(|(name, statements)| Group::Subgraph(name.flatten(), statements)),
     ))
     .parse_next(input)
 }
 
-fn attribute_list(input: &mut &str) -> ModalResult<Vec<Attribute>> {
-    let attributes = repeat(0.., terminated(attribute, opt(alt((symbol(","), symbol(";"))))));
+fn attribute_list(input: &mut &str, within: Within) -> ModalResult<Vec<Attribute>> {
+    let attributes = repeat(0.., terminated(within.counted(attribute), opt(alt((symbol(","), symbol(";"))))));
     delimited(symbol("["), attributes, cut_err(symbol("]")).context(expected("`name=\"value\"` or `]`")))
         .parse_next(input)
 }

@@ -11,6 +11,10 @@ use crate::text_file;
 const BYTES: usize = 1 << 20;
 /// The first has so many lines besides comments, if the file has, and so any heading.
 const FIRST_LINES: usize = 64;
+/// But it ends after so many bytes, whatever they are.
+const LONGEST_HEAD: usize = 64 << 20;
+/// Of a piece that can't be cut, such as a rank's block in a GOAL file.
+const LONGEST_PIECE: usize = 512 << 20;
 
 #[derive(Default)]
 pub struct Piece {
@@ -63,6 +67,7 @@ impl<'a> Text<'a> {
     pub fn head(&mut self) -> String {
         let (mut head, mut lines) = (String::new(), 0);
         while lines < FIRST_LINES
+            && head.len() < LONGEST_HEAD
             && let Some(run) = self.next()
         {
             lines += text_file::lines(&run).take(FIRST_LINES).count();
@@ -77,11 +82,20 @@ impl<'a> Text<'a> {
         &mut self,
         mut cut: impl FnMut(&str) -> Option<usize>,
     ) -> (Piece, impl Iterator<Item = Piece>) {
-        let (mut runs, mut next) = ([self.head()].into_iter().chain(self), Piece::default());
+        let (mut head, mut next) = (Some(self.head()), Piece::default());
         let mut pieces = std::iter::from_fn(move || {
-            for run in &mut runs {
+            while let Some(run) = head.take().or_else(|| self.next()) {
                 let end = cut(&run);
                 let (own, rest) = run.split_at(end.unwrap_or(run.len()));
+                if next.text.len() + own.len() > LONGEST_PIECE {
+                    let (line, most) = (next.lines_before.saturating_add(1), LONGEST_PIECE >> 20);
+                    let problem =
+                        format!("a block or a quotation after line {line} goes on for over {most} MiB");
+                    (self.error, self.taken) =
+                        (Some(io::Error::new(io::ErrorKind::InvalidData, problem)), self.current.len());
+                    next = Piece::default();
+                    return None;
+                }
                 next.text += own;
                 if end.is_some() {
                     let lines = memchr::memchr_iter(b'\n', next.text.as_bytes()).count() as u32;
