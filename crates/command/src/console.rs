@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use warpsim_store::held;
 
 use crate::failure::{Failure, While};
-use crate::outlet;
+use crate::{outlet, printable};
 
 /// Why some of standard output could not be written.
 static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
@@ -26,7 +26,7 @@ pub fn await_room() {
 
 /// Prints a line. An error is no reason to lose a run, so it is only [noted](check_output).
 pub fn print(line: &str) {
-    note_written(outlet::print(line));
+    note_written(outlet::print(&printable::text(line)));
 }
 
 /// Takes the outcome of a write to standard output. A reader that has gone wanted no more of it.
@@ -45,7 +45,7 @@ pub fn check_output() -> Result<(), Failure> {
 
 /// Prints a line on standard error, and ignores errors.
 pub fn warn(line: &str) {
-    _ = outlet::warn(&held::named(line));
+    _ = outlet::warn(&printable::text(&held::named(line)));
 }
 
 /// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
@@ -56,7 +56,7 @@ pub fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
 /// Tells the user of a failure, and returns the exit status.
 pub fn report(failure: Failure) -> u8 {
     let (status, message) = failure.into_exit();
-    warn(&message);
+    _ = outlet::warn(&held::named(&message));
     status
 }
 

@@ -60,9 +60,9 @@ impl Failure {
 
     /// The exit status, and what to tell the user.
     pub fn into_exit(self) -> (u8, String) {
-        match self {
-            Self::BadInput(report) => (2, format!("{report:?}")),
-            Self::Other(report) => (1, format!("{report:?}")),
+        let (status, text) = match self {
+            Self::BadInput(report) => return (2, crate::printable::report(&report)),
+            Self::Other(report) => return (1, crate::printable::report(&report)),
             Self::Bugs(text) => (3, text),
             Self::Unmet(text) => (UNMET_STATUS, text),
             Self::Handler(diagnostic) => {
@@ -72,7 +72,8 @@ impl Failure {
                 let heading = "The design reached an impossible state, and not through speculation. There is no result.";
                 (3, explain(heading, &diagnostic))
             }
-        }
+        };
+        (status, crate::printable::text(&text).into_owned())
     }
 }
 

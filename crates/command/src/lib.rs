@@ -24,6 +24,7 @@ pub mod overwrite;
 pub mod overwrite_order;
 pub mod partial;
 pub mod preemption;
+mod printable;
 pub mod publish;
 mod received_pieces;
 pub mod records;

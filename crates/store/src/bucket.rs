@@ -28,6 +28,21 @@ pub(crate) fn open(bucket: &str, path: &str, place: String) -> Result<Store> {
             "AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must begin with https:// or http://, or be unset";
         return Err(object_store::Error::Generic { store: "S3", source: source.into() });
     }
+    // The client's errors quote its URLs, and reach logs that others may read.
+    let services = [
+        AmazonS3ConfigKey::StsEndpoint,
+        AmazonS3ConfigKey::MetadataEndpoint,
+        AmazonS3ConfigKey::ContainerCredentialsFullUri,
+    ];
+    if endpoints
+        .iter()
+        .chain(&services)
+        .filter_map(|key| builder.get_config_value(key))
+        .any(|url| url.contains('@'))
+    {
+        let source = "AWS_ENDPOINT_URL and its like take no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+        return Err(object_store::Error::Generic { store: "S3", source: source.into() });
+    }
     open_with(builder, path, place, [&silence, &or_else("AWS_TIMEOUT", LONGEST)])
 }
 

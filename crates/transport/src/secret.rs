@@ -64,9 +64,22 @@ impl Secret {
         Some(secret.map_err(|why| format!("{} can't be used: {why}", Self::VARIABLE)))
     }
 
+    fn in_home() -> Result<Self, String> {
+        let file = std::env::home_dir().ok_or("there is no home")?.join(".warpsim/secret");
+        Self::kept_in(&file, Self::generate())
+            .map_err(|error| format!("{} can't be used: {error}", file.display()))
+    }
+
     fn of_home() -> Option<Self> {
-        let seed = Self::kept_in(&std::env::home_dir()?.join(".warpsim/secret"), Self::generate()).ok()?;
-        Some(seed.derive(b"hosts file"))
+        Some(Self::in_home().ok()?.derive(b"hosts file"))
+    }
+
+    /// For a sweep and the machines that join it. It does not follow from any run's, which its owner may have given away.
+    pub fn for_sweep() -> Result<Self, String> {
+        let in_home = || {
+            Self::in_home().map_err(|why| format!("{why}. Or set {} to the sweep's secret", Self::VARIABLE))
+        };
+        Ok(Self::in_environment().unwrap_or_else(in_home)?.derive(b"study"))
     }
 
     /// For a host that has no hosts file: the one in the environment, or else the one that follows from the user's home.

@@ -88,7 +88,7 @@ impl HostFlags {
 
 /// It opens no run's links, and no run's secret opens a study's.
 fn shared_secret() -> Result<Secret, Failure> {
-    Ok(Secret::for_guest().map_err(|why| Failure::BadInput(miette!("{why}")))?.derive(b"study"))
+    Secret::for_sweep().map_err(|why| Failure::BadInput(miette!("{why}")))
 }
 
 fn address_to_listen_on(text: &str) -> Result<SocketAddr, String> {

@@ -14,6 +14,7 @@ mod failing_reads;
 mod failing_writes;
 mod fence;
 mod held_ports;
+mod hostile_files;
 mod named_paths;
 mod other_runs;
 mod other_users;

@@ -13,5 +13,8 @@ fn another_jobs_checkpoint_under_the_runs_own_names_is_not_resumed_from() {
     );
     let run = desk.call("run design.toml --workers 1 --out out");
     assert!(run.stderr.contains("is damaged"), "it was taken for the run's own: {}", run.stderr);
-    assert!(!desk.path("out/result.json").exists() || desk.read("out/result.json") == desk.read("right/result.json"));
+    assert!(
+        !desk.path("out/result.json").exists()
+            || desk.read("out/result.json") == desk.read("right/result.json")
+    );
 }

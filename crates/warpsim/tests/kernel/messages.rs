@@ -363,9 +363,7 @@ fn the_first_json_line_is_started_even_if_one_host_is_at_work_before_another() {
     }
 }
 
-/// Expected to fail: a design's name is printed as it is.
 #[test]
-#[should_panic(expected = "reaches the terminal")]
 fn a_control_character_in_a_designs_name_is_not_printed() {
     let terminal = Terminal::new();
     terminal.write("named.designs", "[\"a\\u001b[31mb\"]\n");

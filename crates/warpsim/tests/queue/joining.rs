@@ -364,3 +364,60 @@ fn machines_that_join_serve_the_estimates_and_then_the_finalists() {
     );
     assert_eq!(workdir.read("out/ranking.json"), workdir.read("local/ranking.json"));
 }
+
+#[test]
+fn a_machine_that_has_been_linked_outlasts_a_stranger_on_its_sweeps_port() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let mut machine = machine(&workdir, &address, "a", "pause_file");
+    machine.stderr(fs::File::create(workdir.path("said")).unwrap());
+    let mut machine = Session::start(machine);
+    sweep.wait_for(|line| line["type"] == "run_started");
+    drop(sweep);
+    let mut stranger =
+        command(&workdir, &format!("sweep design.toml --seeds 1 --json --out other --listen {address}"));
+    stranger.env("WARPSIM_SECRET", format!("7{SECRET}"));
+    let stranger = Session::start(stranger);
+    eventually(|| {
+        assert!(machine.child.try_wait().unwrap().is_none(), "it has given up: {}", workdir.read("said"));
+        workdir.read("said").contains("waiting for a sweep")
+    });
+    drop(stranger);
+    workdir.release();
+    assert_eq!(listen(&workdir, &address, "--seeds 1").0.finish().0, Some(0));
+}
+
+#[test]
+fn a_machine_that_joins_by_loopback_listens_on_no_other_address() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let machine = join(&workdir, &address, "a");
+    sweep.wait_for(|line| line["type"] == "run_started");
+    let sockets = String::from_utf8(Command::new("ss").arg("-Hltnp").output().unwrap().stdout).unwrap();
+    let own =
+        Vec::from_iter(sockets.lines().filter(|it| it.contains(&format!("pid={},", machine.child.id()))));
+    assert!(!own.is_empty() && own.iter().all(|it| it.contains(" 127.0.0.1:")), "it listens on {own:?}");
+}
+
+#[test]
+fn the_secret_of_a_run_does_not_open_its_owners_sweeps() {
+    let workdir = workdir(0);
+    let at_home = |words: &str| {
+        let mut command = command(&workdir, words);
+        command.env_remove("WARPSIM_SECRET").env("HOME", workdir.path(""));
+        command
+    };
+    fs::write(workdir.path("by-hand"), "127.0.0.1\n").unwrap();
+    let host = "host design.toml --hosts by-hand --index 0 --workers 1 --until 1us --json --out run";
+    assert_eq!(Session::start(at_home(host)).finish().0, Some(0));
+    let mut sweep =
+        Session::start(at_home("sweep design.toml --seeds 1 --json --out out --listen 127.0.0.1:0"));
+    let address = sweep.wait_for(|line| line["type"] == "listening")["address"].as_str().unwrap().to_owned();
+    let join = format!("join {address} --workers 1 --out a");
+    let guest = at_home(&join).env("WARPSIM_SECRET", workdir.read("by-hand.secret").trim()).output().unwrap();
+    assert_eq!(guest.status.code(), Some(2), "it was let in");
+    let _own = Session::start(at_home(&join));
+    assert_eq!(sweep.finish().0, Some(0));
+}

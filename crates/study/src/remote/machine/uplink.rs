@@ -124,12 +124,16 @@ pub(super) fn keep_calling(
     let ((sender, events), credentials) = (mpsc::channel(), Credentials::derive(secret));
     let keep_calling = move || {
         let (mut waited, mut pause, mut has_said) = (Duration::ZERO, PAUSES[0], false);
+        // Once the secret has proved right, whoever has another is a stranger on the study's port.
+        let mut was_linked = false;
         let failure = loop {
             let began = std::time::Instant::now();
             match Line::call(&address, &credentials, CALL_TIMEOUT).map(|line| talk(line, &sender)) {
                 Ok(Err(failure)) => break failure,
-                Ok(Ok(true)) => (waited, pause, has_said) = (Duration::ZERO, PAUSES[0], false),
-                Err(DialError::Stranger { mismatch: Mismatch::Secret, .. }) => {
+                Ok(Ok(true)) => {
+                    (waited, pause, has_said, was_linked) = (Duration::ZERO, PAUSES[0], false, true)
+                }
+                Err(DialError::Stranger { mismatch: Mismatch::Secret, .. }) if !was_linked => {
                     let help = format!("set {} to the same random text there and here", Secret::VARIABLE);
                     break Failure::BadInput(miette!(
                         help = help,
