@@ -72,8 +72,8 @@ fn make_twin(desk: &Desk, names: &BTreeSet<PathBuf>) {
 }
 
 fn watch(folder: &Path, watcher: &OwnedFd) {
-    // Some kernels count a mere look as an opening.
-    let looks = WatchFlags::OPEN | WatchFlags::CLOSE_NOWRITE;
+    // Some kernels count a mere look as an opening, and a child that another test forks may close a file of this one late.
+    let looks = WatchFlags::OPEN | WatchFlags::CLOSE;
     inotify::add_watch(watcher, folder, WatchFlags::ALL_EVENTS.difference(looks)).unwrap();
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.is_dir()).for_each(|folder| watch(&folder, watcher));
