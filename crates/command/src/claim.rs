@@ -298,6 +298,8 @@ pub fn require_claimable(out: &Path, job: &Job) -> Result<(), Failure> {
 
 fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     directory::require_own(out)?;
+    // A record that is refused would count as lost, and it may be all that knows of the last commit.
+    directory::refuse_if_foreign(own::require(&out.join(LAUNCHER), 2))?;
     if has_job(out, job) {
         return Ok(Standing::Claimed);
     }

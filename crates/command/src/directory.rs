@@ -45,7 +45,7 @@ pub fn require_own(out: &Path) -> Result<(), Failure> {
     refuse_if_foreign(own::open_folder(out))
 }
 
-fn refuse_if_foreign<T>(look: io::Result<T>) -> Result<(), Failure> {
+pub(crate) fn refuse_if_foreign<T>(look: io::Result<T>) -> Result<(), Failure> {
     match look {
         Err(error) if own::is_refusal(&error) => Err(foreign(error)),
         _ => Ok(()),

@@ -58,8 +58,8 @@ pub fn make(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Refuses a link or another user's file, at this path or so many `levels` below it. It is for files that a library
-/// will open by their paths. What can't be looked at is left for them to report.
+/// Refuses a link or another user's file, at this path or so many `levels` below it. It is for a folder that is
+/// all warpsim's, and is to be taken whole or not at all. What can't be looked at is left for its user to report.
 pub fn require(path: &Path, levels: u32) -> io::Result<()> {
     match fs::symlink_metadata(path) {
         Ok(found) if found.is_symlink() => refuse(path, A_LINK),
