@@ -17,7 +17,6 @@ Each defect that independent checks have found has a script outside this reposit
 | tests | what became of them, and why |
 | --- | --- |
 | `default_algorithms.rs`, `laws_of_algorithms.rs`, and seven comparisons of a default with the best algorithm | Retired with the estimator. Tests that meant one algorithm now name it. |
-| `windows_find_another_scenarios_events_states_or_figures` | Ported after 0.3.0. Another job's checkpoint is now refused before any replay, so the test first gives the files this job's mark. Its demands are the same. |
 | Eight tests of units and cells that were guessed from a file's words | Retired with the guessing. What they accepted is refused, and two tests hold the refusals. |
 | Two tests of the warning for a mirrored wiring | They test the refusal, and `both_ways`. |
 | Five tests of faults that nobody notices | They say `silent = true`, and are otherwise unchanged. |
@@ -68,3 +67,10 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## After 0.3.0
+
+| test | what changed |
+| --- | --- |
+| `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |
+| Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |

@@ -135,6 +135,12 @@ impl Stores {
         Ok(Some(Self { stores, launcher: None, requests: Requests::new(runtime()?) }))
     }
 
+    /// The same, for a replay, which says better than a file's mark how another job's checkpoint differs.
+    pub fn of_any_job(mut self) -> Self {
+        self.stores = Vec::from_iter(self.stores.into_iter().map(Store::of_any_job));
+        self
+    }
+
     /// Reads from those too.
     pub fn add(&mut self, others: Self) {
         self.stores.extend(others.stores);

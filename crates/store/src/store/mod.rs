@@ -138,6 +138,11 @@ impl Store {
         Self { job: Some(job), ..self }
     }
 
+    /// The same store, which takes any job's files.
+    pub fn of_any_job(self) -> Self {
+        Self { job: None, ..self }
+    }
+
     fn is_for(&self, file: &DataFile) -> bool {
         self.job.is_none_or(|job| job == file.job())
     }

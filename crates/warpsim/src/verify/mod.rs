@@ -44,7 +44,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         .and_then(|_| warpsim_run_folder::has_receipts(out))
         .while_(format_args!("reading {}", out.display()))?;
     let simulation = scenario::rebuild(&job, models)?;
-    let mut stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?;
+    let mut stores = records::Stores::for_reading(out, &job, arguments.store.as_deref())?.of_any_job();
     if let Some(gathered) = records::Stores::gathered(out, &job)? {
         if gathered.lack_last_checkpoint().while_("checking the checkpoints")? {
             return Err(Failure::Other(miette!(
