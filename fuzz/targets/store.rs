@@ -61,7 +61,9 @@ async fn run(input: &[u8]) {
 
 fn seeds() -> Vec<Vec<u8>> {
     let shards = recording(2).cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
-    let state = DataFile::of_shards(Default::default(), FILE, &Default::default(), &Vec::from_iter(shards)).bytes().to_vec();
+    let state = DataFile::of_shards(Default::default(), FILE, &Default::default(), &Vec::from_iter(shards))
+        .bytes()
+        .to_vec();
     let commit = Commit { checkpoint: CHECKPOINT, totals: Default::default(), rows: Vec::new() };
     let record = [&state[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();
     let files = [(format!("{STEM}-0-1-0-8"), true, state), (STEM.into(), true, record)];
