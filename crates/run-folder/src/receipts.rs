@@ -152,7 +152,10 @@ impl Receipts {
         let mut files = Vec::<(PathBuf, File)>::new();
         for receipt in self.names.iter().map(|name| folder.join(name)) {
             if files.first().is_none_or(|(first, _)| fs::hard_link(first, &receipt).is_err()) {
-                files.push((receipt.clone(), own::overwrite(&receipt)?));
+                // Whatever else has its name would keep the outputs from ever being published.
+                let replace =
+                    |error| if own::is_refusal(&error) { own::create(&receipt) } else { Err(error) };
+                files.push((receipt.clone(), own::overwrite(&receipt).or_else(replace)?));
             }
         }
         files.iter().try_for_each(|(_, file)| file.sync_all())?;

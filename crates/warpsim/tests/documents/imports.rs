@@ -145,7 +145,8 @@ fn is_in_the_model_api(module: &str) -> bool {
 #[test]
 fn no_crate_has_a_circle_of_imports() {
     let mut found = BTreeMap::new();
-    for folder in std::fs::read_dir(crate::locate("crates")).unwrap().map(|entry| entry.unwrap().path()) {
+    let paths = std::fs::read_dir(crate::locate("crates")).unwrap().map(|entry| entry.unwrap().path());
+    for folder in paths.filter(|path| path.is_dir()) {
         let of_files = imports(&folder.join("src"));
         for (of, imports) in [("folders", among_neighbours(&of_files)), ("files", of_files)] {
             let mut circles = circles(&imports);

@@ -398,7 +398,10 @@ fn a_machine_that_joins_by_loopback_listens_on_no_other_address() {
     let sockets = String::from_utf8(Command::new("ss").arg("-Hltnp").output().unwrap().stdout).unwrap();
     let own =
         Vec::from_iter(sockets.lines().filter(|it| it.contains(&format!("pid={},", machine.child.id()))));
-    assert!(!own.is_empty() && own.iter().all(|it| it.contains(" 127.0.0.1:")), "it listens on {own:?}");
+    assert!(
+        !own.is_empty() && own.iter().all(|it| it.contains(" 127.0.0.1:") || it.contains(" [::1]:")),
+        "it listens on {own:?}"
+    );
 }
 
 #[test]

@@ -104,7 +104,7 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
     let (shelf, credentials) = (Shelf::inside(&folder), Credentials::derive(&secret));
-    let port = open_shelf(&shelf, &credentials, addresses_to_listen_on(&flags.address));
+    let port = open_shelf(&shelf, &credentials, is_loopback(&flags.address));
     let own_flags = flags.pause_file.iter().map(|file| folder_flag("--pause-file", file)).collect();
     let shop = Workshop { folder, shelf, file_sets: Mutex::default(), credentials, trusts_study, own_flags };
     let resources = Resources {
@@ -179,22 +179,24 @@ fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
     unreachable!("there are fewer processes than numbers")
 }
 
-/// The first is preferred. A machine that reaches its study by loopback is known to others by no other address.
-fn addresses_to_listen_on(study: &str) -> [IpAddr; 2] {
-    let found = std::net::ToSocketAddrs::to_socket_addrs(study).ok().and_then(|mut all| all.next());
-    match found.map(|it| it.ip().to_canonical()).filter(IpAddr::is_loopback) {
-        Some(IpAddr::V6(_)) if study.starts_with('[') => [Ipv6Addr::LOCALHOST.into(); 2],
-        Some(_) => [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
-        None => [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()],
-    }
+/// A machine that reaches its study by loopback is known to others by no other address.
+fn is_loopback(study: &str) -> bool {
+    std::net::ToSocketAddrs::to_socket_addrs(study).is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
 }
 
 /// Returns its port. A machine can do without one.
-fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials, addresses: [IpAddr; 2]) -> Option<u16> {
+fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials, is_loopback: bool) -> Option<u16> {
     let listen = |address: IpAddr, port| {
         let shelf = shelf.clone();
         Line::listen((address, port).into(), credentials, move |line| shelf.clone().serve(line)).ok()
     };
+    if is_loopback {
+        let port = PORTS.chain([0]).find_map(|port| listen(Ipv4Addr::LOCALHOST.into(), port))?.port();
+        // A name such as `localhost` may have led to either.
+        listen(Ipv6Addr::LOCALHOST.into(), port);
+        return Some(port);
+    }
+    let addresses = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
     let found =
         PORTS.chain([0]).find_map(|port| addresses.into_iter().find_map(|address| listen(address, port)));
     found.map(|address| address.port())
