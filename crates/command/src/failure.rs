@@ -60,9 +60,9 @@ impl Failure {
 
     /// The exit status, and what to tell the user.
     pub fn into_exit(self) -> (u8, String) {
-        match self {
-            Self::BadInput(report) => (2, format!("{report:?}")),
-            Self::Other(report) => (1, format!("{report:?}")),
+        let (status, text) = match self {
+            Self::BadInput(report) => return (2, crate::printable::report(&report)),
+            Self::Other(report) => return (1, crate::printable::report(&report)),
             Self::Bugs(text) => (3, text),
             Self::Unmet(text) => (UNMET_STATUS, text),
             Self::Handler(diagnostic) => {
@@ -72,7 +72,8 @@ impl Failure {
                 let heading = "The design reached an impossible state, and not through speculation. There is no result.";
                 (3, explain(heading, &diagnostic))
             }
-        }
+        };
+        (status, crate::printable::text(&text).into_owned())
     }
 }
 
@@ -118,10 +119,19 @@ pub trait While<T> {
     fn while_(self, doing: impl Display) -> Result<T, Failure>;
 }
 
-impl<T, E: Display> While<T> for Result<T, E> {
+impl<T, E: Display + 'static> While<T> for Result<T, E> {
     fn while_(self, doing: impl Display) -> Result<T, Failure> {
-        self.map_err(|error| Failure::Other(miette::miette!("{error}, while {doing}")))
+        self.map_err(|error| {
+            let report = miette::miette!("{error}, while {doing}");
+            if is_foreign(&error) { Failure::BadInput(report) } else { Failure::Other(report) }
+        })
     }
+}
+
+/// Whether a link, a pipe or another user's file is the cause. Trying again won't help.
+fn is_foreign(error: &dyn std::any::Any) -> bool {
+    error.downcast_ref().is_some_and(warpsim_files::is_refusal)
+        || error.downcast_ref().is_some_and(warpsim_store::Error::is_foreign)
 }
 
 /// What a run exits with at a signal, given the commit that has `saved` its work.

@@ -68,7 +68,7 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
 /// Stops the hosts of this launcher's earlier starts, and opens the checkpoints. Any other launcher's hosts have taken the machine
 /// over. They are left running, but their commits count like any others.
 fn recall(out: &Path, name: &str, by: StartNumber) -> Result<Vec<Stores>, Failure> {
-    directory::require_own(out, &[directory::HOSTS])?;
+    directory::require_own(out)?;
     Folder::all(out).while_("listing the hosts' folders")?;
     stop_other_launches(out, &Secret::generate(), Purpose::Recall(by));
     Ok(forwarding::folders(out, name).filter_map(|folder| Stores::in_folder(&folder).ok()).collect())

@@ -28,6 +28,21 @@ pub(crate) fn open(bucket: &str, path: &str, place: String) -> Result<Store> {
             "AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must begin with https:// or http://, or be unset";
         return Err(object_store::Error::Generic { store: "S3", source: source.into() });
     }
+    // The client's errors quote its URLs, and reach logs that others may read.
+    let services = [
+        AmazonS3ConfigKey::StsEndpoint,
+        AmazonS3ConfigKey::MetadataEndpoint,
+        AmazonS3ConfigKey::ContainerCredentialsFullUri,
+    ];
+    if endpoints
+        .iter()
+        .chain(&services)
+        .filter_map(|key| builder.get_config_value(key))
+        .any(|url| url.contains('@'))
+    {
+        let source = "AWS_ENDPOINT_URL and its like take no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+        return Err(object_store::Error::Generic { store: "S3", source: source.into() });
+    }
     open_with(builder, path, place, [&silence, &or_else("AWS_TIMEOUT", LONGEST)])
 }
 
@@ -94,7 +109,9 @@ mod tests {
     async fn a_large_file_may_take_longer_than_a_silent_bucket_is_waited_for() {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
         let mut random = Random::new(1, 0);
-        let mut piece = |bytes| DataFile::of_rows(id, (0..bytes).map(|_| random.bits() as u8).collect());
+        let mut piece = |bytes| {
+            DataFile::of_rows(Default::default(), id, (0..bytes).map(|_| random.bits() as u8).collect())
+        };
         slow_bucket(true).put(&piece(2 << 20)).await.unwrap();
         assert!(slow_bucket(false).put(&piece(100)).await.is_err());
     }
@@ -134,7 +151,7 @@ mod tests {
     #[tokio::test]
     async fn a_file_that_is_too_large_for_one_request_is_sent_in_parts() {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
-        let piece = DataFile::of_rows(id, b"seven b".repeat(crate::multipart::PART / 3));
+        let piece = DataFile::of_rows(Default::default(), id, b"seven b".repeat(crate::multipart::PART / 3));
         let (bucket, files) = bucket_of_small_requests();
         bucket.with_trailer("trailer".into()).part("run").put(&piece).await.unwrap();
         assert!(files.recv().unwrap() == [&piece.bytes()[..], b"trailer"].concat());
@@ -170,7 +187,7 @@ mod tests {
     /// Returns the upload of a large file, once the bucket has had a request with this method.
     async fn upload_until(method: &str, (bucket, methods): &(Store, Arc<Mutex<Vec<String>>>)) -> impl Future {
         let id = PieceRange { epoch: EpochId(1), rank: 0, first: 0, end: 1 }.ids().next().unwrap();
-        let piece = DataFile::of_rows(id, b"seven b".repeat(crate::multipart::PART / 6));
+        let piece = DataFile::of_rows(Default::default(), id, b"seven b".repeat(crate::multipart::PART / 6));
         let mut upload = Box::pin(async move { bucket.put(&piece).await });
         tokio::select! {
             outcome = &mut upload => panic!("it has ended: {outcome:?}"),

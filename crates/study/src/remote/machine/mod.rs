@@ -104,7 +104,7 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
     let (shelf, credentials) = (Shelf::inside(&folder), Credentials::derive(&secret));
-    let port = open_shelf(&shelf, &credentials);
+    let port = open_shelf(&shelf, &credentials, is_loopback(&flags.address));
     let own_flags = flags.pause_file.iter().map(|file| folder_flag("--pause-file", file)).collect();
     let shop = Workshop { folder, shelf, file_sets: Mutex::default(), credentials, trusts_study, own_flags };
     let resources = Resources {
@@ -163,9 +163,14 @@ fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
 /// The first that no other process has. Machines may share a home, and what else is in `out` is the user's.
 fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
     directory::make(out)?;
+    directory::require_own(out)?;
     for number in 0.. {
         let folder = out.join(format!("{SUBFOLDER}{number}"));
-        directory::make(&folder)?;
+        match directory::make(&folder) {
+            // It is another user's machine's, or is a file.
+            Err(Failure::BadInput(_)) if fs::symlink_metadata(&folder).is_ok() => continue,
+            made => made?,
+        }
         let lock = Lock::try_take(&folder.join(LOCK), true);
         if let Some(lock) = lock.while_(format_args!("locking {}", folder.display()))? {
             return Ok((directory::hold(&folder)?, lock));
@@ -174,12 +179,23 @@ fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
     unreachable!("there are fewer processes than numbers")
 }
 
+/// A machine that reaches its study by loopback is known to others by no other address.
+fn is_loopback(study: &str) -> bool {
+    std::net::ToSocketAddrs::to_socket_addrs(study).is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
+}
+
 /// Returns its port. A machine can do without one.
-fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials) -> Option<u16> {
+fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials, is_loopback: bool) -> Option<u16> {
     let listen = |address: IpAddr, port| {
         let shelf = shelf.clone();
         Line::listen((address, port).into(), credentials, move |line| shelf.clone().serve(line)).ok()
     };
+    if is_loopback {
+        let port = PORTS.chain([0]).find_map(|port| listen(Ipv4Addr::LOCALHOST.into(), port))?.port();
+        // A name such as `localhost` may have led to either.
+        listen(Ipv6Addr::LOCALHOST.into(), port);
+        return Some(port);
+    }
     let addresses = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
     let found =
         PORTS.chain([0]).find_map(|port| addresses.into_iter().find_map(|address| listen(address, port)));
