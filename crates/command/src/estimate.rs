@@ -6,17 +6,17 @@ use std::time::Instant;
 use miette::miette;
 use serde_json::{Value, json};
 use warpsim_model::Summary;
-use warpsim_run_folder::{is_written, remove_files_of_run, withdraw_output};
 use warpsim_runtime::Job;
 
 use crate::arguments::Run;
 use crate::claim::{self, Claim};
-use crate::console;
 use crate::directory::{self, ESTIMATE, HOSTS, LAUNCHER, PARTIAL, VERDICT};
-use crate::failure::{Failure, While};
+use crate::failure::Failure;
 use crate::outcome::{Assessment, add_warnings};
+use crate::overwrite::Successor;
 use crate::publish::MODEL_VERSION;
 use crate::scenario::{ModelKind, Scenario};
+use crate::{console, overwrite};
 
 pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, common) = (Instant::now(), &arguments.common);
@@ -29,18 +29,31 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
     };
     scenario.screen()?;
     refuse_packets(&name)?;
-    if arguments.overwrite && !claim::has_job(&name, &scenario.job) && has_own_estimate(&name) {
-        let out = directory::hold(&name)?;
-        let _lock = warpsim_cluster::lock(&out, true)?;
-        remove_files_of_run(&out).while_(format_args!("removing the estimate in {}", name.display()))?;
-    }
-    let claim = Claim::hold_for_estimate(&name, &scenario.job)?;
-    let _lock = claim.lock(true)?;
+    Successor::enter(&name, &scenario.job)?;
     refuse_packets(&name)?;
-
+    let replaces = arguments.overwrite && !claim::has_job(&name, &scenario.job);
+    // The old one is checked first, and stays in its place until the new one is ready to be written.
+    if replaces {
+        overwrite::require_replaceable(&name, &scenario.job)
+    } else {
+        claim::require_claimable(&name, &scenario.job)
+    }?;
     let summary = scenario.estimate()?;
     let estimate = contents(&summary, &scenario.job);
-    directory::publish_for_run(&claim.out, ESTIMATE, directory::pretty(&estimate))?;
+    let publish = || {
+        if replaces {
+            overwrite::replace_other_run(&name, &scenario.job, None, || refuse_packets(&name))?;
+        }
+        let claim = Claim::hold_for_estimate(&name, &scenario.job)?;
+        let _lock = claim.lock(true)?;
+        refuse_packets(&name)?;
+        directory::publish_for_run(&claim.out, ESTIMATE, directory::pretty(&estimate))
+    };
+    let published = publish();
+    if let Err(failure) = overwrite::conclude(&name) {
+        console::warn(&failure.to_string());
+    }
+    published?;
     let (assessment, file, wall) =
         (Assessment::of(&estimate), name.join(ESTIMATE), launch.elapsed().as_secs_f64());
     if common.json {
@@ -102,10 +115,6 @@ fn refuse_flags_for_packets(arguments: &Run) -> Result<(), Failure> {
     })
 }
 
-fn has_own_estimate(out: &Path) -> bool {
-    is_written(out, ESTIMATE).unwrap_or(false)
-}
-
 /// An estimate never takes the place of packets, even with `--overwrite`: they may have taken days.
 fn refuse_packets(out: &Path) -> Result<(), Failure> {
     match directory::first_taken(out, &[VERDICT, &[PARTIAL, HOSTS, LAUNCHER]].concat())? {
@@ -115,13 +124,4 @@ fn refuse_packets(out: &Path) -> Result<(), Failure> {
         )),
         None => Ok(()),
     }
-}
-
-/// For `--overwrite`: removes the job's own estimate. That of another job is set aside like any run.
-pub fn make_way(out: &Path, job: &Job) -> Result<(), Failure> {
-    if claim::has_job(out, job) && has_own_estimate(out) {
-        let _lock = warpsim_cluster::lock(out, true)?;
-        withdraw_output(out, ESTIMATE).while_(format_args!("removing the estimate in {}", out.display()))?;
-    }
-    Ok(())
 }

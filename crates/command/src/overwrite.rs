@@ -17,9 +17,11 @@ use warpsim_run_folder::{
 use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, is_absent};
 
-use crate::claim::{Claim, another_run_in, has_job, require_claimable, users_folder};
+use crate::claim::{Claim, another_run_in, has_job, job_and_build_in, require_claimable, users_folder};
 use crate::console;
-use crate::directory::{self, BY_PRODUCTS, EXPLANATIONS, HOSTS, JOB, LAUNCHER, TABLES, VERDICT};
+use crate::directory::{
+    self, BY_PRODUCTS, ESTIMATE, EXPLANATIONS, HOSTS, JOB, LAUNCHER, SWEEP_FOLDERS, TABLES, VERDICT,
+};
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::overwrite_order::Overwrite;
@@ -125,6 +127,32 @@ pub fn give_up(out: &Path, job: &Job, keeps_checkpoints: bool) -> Result<(), Fai
     })
 }
 
+/// Ends a replacement whose command could not: the run that was set aside is removed if its successor has its verdict, and put back if that has saved nothing.
+pub fn conclude(out: &Path) -> Result<(), Failure> {
+    if set_aside::runs_in(out).is_empty() || !(Publication::is_in(out) || has_estimate(out)) {
+        return put_back(out, has_saved_nothing);
+    }
+    let out = &hold(out)?;
+    let _lock = warpsim_cluster::lock(out, true)?;
+    set_aside::remove_all(out).while_(format_args!("removing the former run in {}", out.display()))
+}
+
+fn has_estimate(out: &Path) -> bool {
+    !is_absent(&out.join(ESTIMATE))
+}
+
+/// Whether the folder has the job's run. Its estimate is another run, which packets replace like any other.
+fn has_packets_of(out: &Path, job: &Job) -> bool {
+    has_job(out, job) && !has_estimate(out)
+}
+
+/// A name for the run in the folder, unless that is the job's packets.
+fn other_run_in(out: &Path, job: &Job) -> Result<Option<String>, Failure> {
+    let estimate =
+        || has_estimate(out).then(|| job_and_build_in(out))?.map(|it| it.0.fingerprint() + ESTIMATE);
+    Ok(another_run_in(out, job)?.or_else(estimate))
+}
+
 /// Puts back the last run that was set aside, if it `is_wanted` and its successor never began. It is for a run that this build has
 /// no job for. If the folder is busy, [`Successor::enter`] will say so.
 pub(crate) fn recall(out: &Path, is_wanted: impl Fn(&Path) -> bool) {
@@ -133,7 +161,7 @@ pub(crate) fn recall(out: &Path, is_wanted: impl Fn(&Path) -> bool) {
     });
 }
 
-/// Whether the folder is seen to have no verdict, and no record of any job's commit.
+/// Whether the folder is seen to have no verdict or estimate, and no record of any job's commit.
 fn has_saved_nothing(out: &Path) -> bool {
     let look = || {
         let hosts = Folder::all(out)?.into_iter().map(|(_, host)| host);
@@ -146,7 +174,7 @@ fn has_saved_nothing(out: &Path) -> bool {
         }
         Publication::look_in(out)
     };
-    look().is_ok_and(|has_saved| !has_saved) && is_absent(&out.join(directory::SWEEP))
+    look().is_ok_and(|has_saved| !has_saved) && is_absent(&out.join(directory::SWEEP)) && !has_estimate(out)
 }
 
 /// Undoes a move that was cut short. Then, if the folder's run `may_go`, the last that was set aside takes its place.
@@ -191,7 +219,7 @@ pub fn replace_other_run(
         let doing = format!("setting the run in {} aside", out.display());
         set_aside::move_out(out).while_(&doing)?;
         // It is claimed under the lock, or another host would take it for abandoned.
-        match set_aside::runs_in(out).iter().rfind(|run| has_job(run, job)) {
+        match set_aside::runs_in(out).iter().rfind(|run| has_packets_of(run, job)) {
             Some(own) => set_aside::move_back(out, own).while_(&doing),
             None => {
                 Claim::new(out, job).map(|_| order.into_iter().for_each(|id| set_aside::note_order(out, id)))
@@ -202,16 +230,17 @@ pub fn replace_other_run(
 
 /// Whether the job has a run in the folder, or one that has been set aside there.
 pub fn has_run_of(out: &Path, job: &Job) -> bool {
-    has_job(out, job) || set_aside::runs_in(out).iter().any(|run| has_job(run, job))
+    has_packets_of(out, job) || set_aside::runs_in(out).iter().any(|run| has_packets_of(run, job))
 }
 
 /// Refuses a disk that a launched host could neither clear nor use as it is. It removes nothing.
 pub fn try_disk(out: &Path, job: &Job) -> Result<(), Failure> {
-    if with_removable_run(out, job, |_| Ok(()))?.is_none() {
-        require_claimable(out, job)?;
-        directory::hold(out)?;
-    }
-    Ok(())
+    require_replaceable(out, job).and_then(|()| directory::hold(out)).map(drop)
+}
+
+/// The same, but it makes no folder.
+pub(crate) fn require_replaceable(out: &Path, job: &Job) -> Result<(), Failure> {
+    with_removable_run(out, job, |_| Ok(()))?.map_or_else(|| require_claimable(out, job), |_| Ok(()))
 }
 
 /// Calls `act` on the folder, locked, if it holds another run that may be removed. Returns that run's name.
@@ -220,17 +249,19 @@ fn with_removable_run(
     job: &Job,
     act: impl FnOnce(&Path) -> Result<(), Failure>,
 ) -> Result<Option<String>, Failure> {
-    if another_run_in(out, job)?.is_none() {
+    if other_run_in(out, job)?.is_none() {
         return Ok(None);
     }
     let above = out.join("..").canonicalize().while_("finding --out")?;
-    if above.ends_with("runs") && above.with_file_name(directory::SWEEP).exists() {
+    if SWEEP_FOLDERS.iter().any(|name| above.ends_with(name))
+        && above.with_file_name(directory::SWEEP).exists()
+    {
         return Err(directory::occupied(out, "one of a sweep's runs"));
     }
     let out = &hold(out)?;
     let locks = Locks::take(out);
     // Another host of the new run may have been quicker, and have the lock for that run.
-    let Some(other) = another_run_in(out, job)? else { return Ok(None) };
+    let Some(other) = other_run_in(out, job)? else { return Ok(None) };
     let locks = locks?;
     locks.require_ended(out)?;
     let mut left = Folder::all(out).while_(format_args!("looking into {}", out.display()))?;

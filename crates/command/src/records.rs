@@ -5,7 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
+pub use tokio::runtime::Runtime;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceId, PieceRange};
 use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;

@@ -18,7 +18,7 @@ use crate::job_file::{self, removed};
 use crate::names::{EARLIER_FILES, FINAL_FILES, JOB, TABLES};
 use crate::receipts::{self, Receipts};
 use crate::turn::{self, Turn};
-use crate::{Publication, note_removal, write_once};
+use crate::{Publication, note_removal, rename, write_once};
 
 /// Outputs that are to appear together, in the order in which they were added. Dropping it leaves nothing.
 pub struct Draft {
@@ -142,20 +142,32 @@ impl Draft {
         put_back(out, job.as_ref(), &self.outputs, &receipts).and_then(|()| sync())
     }
 
-    /// If the draft `keeps_a_link`, and the file system has hard links, it stays whole.
-    fn name(&self, output: &Output, keeps_a_link: bool) -> io::Result<()> {
+    /// If the draft `stays_whole`, it keeps a link to the file, or a copy where the file system has no hard links.
+    fn name(&self, output: &Output, stays_whole: bool) -> io::Result<()> {
         let Turn { out, draft, .. } = &self.turn;
-        let (original, link) = (draft.join(&output.name), draft.join("link"));
-        let from = if keeps_a_link && fs::hard_link(&original, &link).is_ok() { link } else { original };
+        let (original, spare) = (draft.join(&output.name), draft.join("spare"));
+        let is_linked = stays_whole && fs::hard_link(&original, &spare).is_ok();
+        let make_copy = || {
+            let mut file = own::create(&spare)?;
+            copy(&output.file, &mut file).and_then(|()| sync_and_close(file))
+        };
+        // A disk with no room for that has room for the result all the same.
+        let is_copied =
+            stays_whole && !is_linked && make_copy().inspect_err(|_| _ = fs::remove_file(&spare)).is_ok();
+        let from = if is_linked { &spare } else { &original };
         let name = || {
             if output.is_table() {
                 own::require(&receipts::make_subfolder(out, TABLES)?, 0)?;
             }
             receipts::require_outputs(out, &[&output.name])?;
-            unless_absent(self.turn.reveal(&from, &output.name))
+            unless_absent(self.turn.reveal(from, &output.name))
         };
         // Whoever withdraws tables removes their folder if it is empty.
-        name().transpose().or_else(|| name().transpose()).unwrap_or_else(|| Err(removed("its draft")))
+        name().transpose().or_else(|| name().transpose()).unwrap_or_else(|| Err(removed("its draft")))?;
+        if is_copied {
+            _ = rename(&spare, &original);
+        }
+        Ok(())
     }
 }
 

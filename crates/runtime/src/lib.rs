@@ -27,6 +27,7 @@ pub use crate::pause_point::PausePoint;
 pub use crate::procfs::stolen_percent;
 pub use crate::waiting::OnMachine;
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
+pub use failures::abrupt_exit::before_abrupt_exit;
 pub use failures::memory::{
     Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, available_memory, keep_free_memory, on_out_of_memory,
     release_free_memory, use_a_heap_for_each_thread, use_one_heap,

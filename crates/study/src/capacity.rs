@@ -17,7 +17,8 @@ use super::goal;
 use super::inputs::Inputs;
 use super::point::Point;
 use super::probe::{self, set};
-use super::remote::Dealer;
+use super::remote::{Dealer, Leftovers};
+use super::status::Status;
 use super::study::{Study, rounded};
 use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario, Source};
@@ -146,7 +147,12 @@ impl<'a> Service<'a> {
         self.inputs.require_one_file_set()?;
         let folder = study.plan.path(&point);
         point.require_folder(&folder)?;
+        let leftovers = Leftovers::in_study(&study.plan.out);
+        if self.dealer.is_none() && !Status::of(&folder).is_final() {
+            leftovers.give_to(&point, &folder);
+        }
         let result = probe::run(&point, &folder, (study.resources_of(&point), self.dealer.as_ref()), None)?;
+        leftovers.forget(&point);
         if result["network"]["traffic"][0]["unanswered_requests"] != 0 {
             return Err(Failure::BadInput(miette!(
                 help = format!("{} says what was lost", folder.join("summary.txt").display()),

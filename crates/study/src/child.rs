@@ -50,6 +50,8 @@ pub(super) enum Setback {
     Failed(String),
     /// Its host was lost, or may be to blame, so it is to be dealt out again.
     HostFailed,
+    /// The same, but it may be the cause, so other runs go first.
+    KeepsLosingHosts,
 }
 
 /// Where a run's scenario comes from.

@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::point::Point;
 use crate::preemption::StopSignals;
 use crate::progress::Progress;
-use crate::remote::{self, Dealer, Limits, Machines};
+use crate::remote::{Dealer, Leftovers, Limits, Machines};
 use crate::scenario::ModelKind;
 use crate::scheduler::{self, Resources, Scheduler};
 use crate::status::{self, Status};
@@ -66,24 +66,29 @@ impl<'a> Crew<'a> {
         self.dealer.iter_mut().for_each(|dealer| dealer.is_over = is_over);
     }
 
+    /// Calls the other machines, if the plan needs them or they may be waiting for it. That may refuse the command.
+    pub fn connect(&mut self, plan: &Plan) -> Result<(), Failure> {
+        let flags = self.flags;
+        let is_wanted = || flags.hosts.listen.is_some() || (0..plan.points.len()).any(|it| is_open(plan, it));
+        if let Some(machines) = self.machines.take_if(|_| !plan.is_stored && is_wanted()) {
+            let (cores, workers_per_run) = (flags.workers.map(usize::from), self.scheduler.workers_per_run);
+            let checkpoint_every = flags.checkpoint_every.as_deref().and_then(|text| wall_time(text).ok());
+            let limits = Limits { cores, memory: flags.total_memory, workers_per_run, checkpoint_every };
+            self.dealer = Some(Dealer::connect(machines, &plan.out, limits, flags.json, self.signals)?);
+        }
+        Ok(())
+    }
+
     /// Returns how many runs were this process's to do, and are not over. With the `models`, runs may share their beginnings.
     pub fn run(&mut self, plan: &Plan, models: Option<&[ModelKind]>) -> Result<usize, Halt> {
         let (flags, signals) = (self.flags, self.signals);
-        let is_open =
-            |&index: &usize| !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final();
-        let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
+        let mut waiting = Vec::from_iter((0..plan.points.len()).filter(|&index| is_open(plan, index)));
         // A long run that started last would leave most cores idle.
         let length = |&index: &usize| (plan.points[index].core_s.unwrap_or(f64::MAX), plan.points[index].lps);
         waiting.sort_by(|one, other| {
             length(other).partial_cmp(&length(one)).unwrap_or(std::cmp::Ordering::Equal)
         });
-        if let Some(machines) = self.machines.take_if(|_| !waiting.is_empty()) {
-            let (cores, workers_per_run) = (flags.workers.map(usize::from), self.scheduler.workers_per_run);
-            let checkpoint_every = flags.checkpoint_every.as_deref().and_then(|text| wall_time(text).ok());
-            let limits = Limits { cores, memory: flags.total_memory, workers_per_run, checkpoint_every };
-            let dealer = Dealer::connect(machines, &plan.out, (limits, true), flags.json, signals);
-            self.dealer = Some(dealer.map_err(Halt::Other)?);
-        }
+        self.connect(plan).map_err(Halt::Other)?;
         let (is_estimated, cores) =
             (plan.fidelity == Fidelity::Flow, self.cores().unwrap_or(self.scheduler.all.cores));
         let mut sweep = Sweep {
@@ -93,6 +98,7 @@ impl<'a> Crew<'a> {
                 None => Beginnings::none(plan),
             },
             scheduler: &self.scheduler,
+            leftovers: Leftovers::in_study(&plan.out),
             dealer: self.dealer.as_ref(),
             run_flags: if is_estimated { vec!["--fidelity=flow".into()] } else { self.run_flags.clone() },
             progress: Progress::new(plan, flags.json, plan.points.len() - waiting.len(), cores),
@@ -112,16 +118,26 @@ impl<'a> Crew<'a> {
         while !signals.is_urgent() && sweep.step(signals)? {
             thread::park_timeout(TICK);
         }
-        let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
+        let awaited =
+            sweep.taken.iter().filter(|&&index| sweep.awaits_others && is_open(plan, index)).count();
+        let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count() + awaited;
+        if self.dealer.is_none() && !plan.is_stored && sweep.leftovers.has_shelf() {
+            sweep.leftovers.tidy();
+        }
         sweep.beginnings.remove_used();
         Ok(left)
     }
+}
+
+fn is_open(plan: &Plan, index: usize) -> bool {
+    !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final()
 }
 
 struct Sweep<'a> {
     plan: &'a Plan,
     beginnings: Beginnings<'a>,
     scheduler: &'a Scheduler,
+    leftovers: Leftovers,
     /// With `--hosts` or `--listen`, it has all the runs.
     dealer: Option<&'a Dealer>,
     run_flags: Vec<OsString>,
@@ -181,6 +197,7 @@ impl Sweep<'_> {
                 None => self.close(&plan.points[index], None),
                 Some(_) if self.is_preempted => self.close(&plan.points[index], None),
                 Some(Setback::HostFailed) => self.waiting.push_front(index),
+                Some(Setback::KeepsLosingHosts) => self.waiting.push_back(index),
             }
         }
     }
@@ -194,11 +211,14 @@ impl Sweep<'_> {
         if let Some(rank) = self.dealer.and_then(Dealer::take_findings) {
             self.waiting.make_contiguous().sort_by_cached_key(|&index| rank(&self.plan.points[index]));
         }
-        let mut place = 0;
+        let (mut place, most) = (0, scheduler::most_runs(self.dealer.map_or(0, |dealer| dealer.size().0)));
         while let Some(found) = (place..self.waiting.len()).find(|&at| !self.awaits_a_host(self.waiting[at]))
         {
             place = found;
             let index = self.waiting[place];
+            if self.running.len() >= most {
+                break;
+            }
             let (point, waiting) = (&self.plan.points[index], self.waiting.len());
             let booked = self.dealer.as_ref().and_then(|dealer| dealer.book(index, point, waiting));
             let resources = match self.dealer {
@@ -208,7 +228,14 @@ impl Sweep<'_> {
                     self.scheduler.fit(point, waiting, &taken)
                 }
             };
-            let Some(resources) = resources else { break };
+            let Some(resources) = resources else {
+                // No machine need ever come for a run that another process has finished.
+                if self.running.is_empty() && !is_open(self.plan, index) {
+                    self.waiting.remove(place);
+                    continue;
+                }
+                break;
+            };
             self.waiting.remove(place);
             self.begun.remove(&index);
             let folder = self.plan.path(point);
@@ -225,6 +252,7 @@ impl Sweep<'_> {
                     Ok(Box::new(run) as Box<dyn Run>)
                 }
                 None => {
+                    self.leftovers.give_to(point, &folder);
                     ChildRun::start(index, point, &folder, resources, &flags).map(|run| Box::new(run) as _)
                 }
             };
@@ -244,7 +272,7 @@ impl Sweep<'_> {
     fn close(&mut self, point: &Point, failure: Option<String>) {
         let folder = self.plan.path(point);
         match failure {
-            _ if Status::of(&folder).is_final() => remote::forget_copy(&self.plan.out, point),
+            _ if Status::of(&folder).is_final() => self.leftovers.forget(point),
             Some(why) => status::record_failure(&folder, &why).unwrap_or_else(|failure| self.leave(&failure)),
             None => self.abandoned += 1,
         }

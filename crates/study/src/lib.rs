@@ -63,7 +63,7 @@ use warpsim_command::{
     run_names, scenario, slurm, tables, upgrade, what_if,
 };
 use warpsim_launcher as launch;
-use warpsim_run_folder::finish_publishing;
+use warpsim_run_folder::{Made, finish_publishing};
 
 use crate::failure::Failure;
 use crate::preemption::StopSignals;
@@ -79,12 +79,15 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
         dry_run::show(&plan, &sample.unwrap_or_default(), flags, models, cores);
         return Ok(());
     }
-    let mut plan = plan.claim()?;
+    let _made = Made::of(&plan.out);
+    let mut plan = plan.hold()?;
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
+    let mut crew = Crew::new(flags, run_flags, machines, &signals);
+    crew.connect(&plan)?;
+    plan.claim()?;
     candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| console::print(line));
 
-    let mut crew = Crew::new(flags, run_flags, machines, &signals);
     let mut left = crew.run(&plan, may_share.then_some(models));
     if choice.refine.is_some() && matches!(left, Ok(0)) {
         left = refine(&mut plan, &mut crew, flags, models);

@@ -168,14 +168,18 @@ impl Plan {
             .collect()
     }
 
-    /// Makes the folder this sweep's, unless it is another's. From then on it is used by the path that it is held by.
-    pub fn claim(mut self) -> Result<Self, Failure> {
+    /// Makes the folder if need be, unless it is another's. From then on it is used by the path that it is held by.
+    pub fn hold(mut self) -> Result<Self, Failure> {
         self.require_folders()?;
-        if self.is_stored {
-            return Ok(self);
+        if !self.is_stored {
+            self.out = directory::hold(&self.out)?;
         }
-        self.out = directory::hold(&self.out)?;
-        self.list_runs(true).map(|()| self)
+        Ok(self)
+    }
+
+    /// Makes it this sweep's. It is a command's first write, so all that can refuse the command comes before.
+    pub fn claim(&self) -> Result<(), Failure> {
+        if self.is_stored { Ok(()) } else { self.list_runs(true) }
     }
 
     /// Fails if the folder has been moved, or another process has taken over from this one.

@@ -47,9 +47,22 @@ pub(super) fn plan(flags: &Flags, models: &[ModelKind]) -> Result<Plan, Failure>
         merit: flags.choice.merit(),
         ..Plan::empty(&flags.source, flags.out(), keys)
     };
+    let own_seed = scenario::seed(&flags.source).ok().map(|seed| seed.to_string());
     let source_of = |values: &[String]| {
-        let varied = axes.iter().zip(values).flat_map(|(axis, value)| designs.overrides(&axis.key, value));
-        flags.source.with(varied)
+        let with = |is_wanted: &dyn Fn(&Axis) -> bool| {
+            let varied = axes.iter().zip(values).filter(|(axis, _)| is_wanted(axis));
+            flags.source.with(varied.flat_map(|(axis, value)| designs.overrides(&axis.key, value)))
+        };
+        let has_own_seed =
+            axes.iter().zip(values).any(|it| it.0.key == SEED && Some(it.1) == own_seed.as_ref());
+        let (seeded, plain) = (with(&|_| true), with(&|axis| axis.key != SEED));
+        // A seed that changes nothing is left out, so that the run is the one which a sweep without seeds has made.
+        let values_of = |source| Values::of_source(source, models);
+        if has_own_seed && values_of(&seeded).is_some_and(|it| Some(it) == values_of(&plain)) {
+            plain
+        } else {
+            seeded
+        }
     };
     // This release may refuse what another has run.
     if let Some(sweep) = StoredSweep::find(&plan.out).filter(|_| flags.choice.filters.is_empty()) {

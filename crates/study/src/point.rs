@@ -56,6 +56,8 @@ pub(super) struct Point {
     pub no_winner: Option<String>,
     /// Whether its folder has a run that another release finished.
     pub is_of_another_release: bool,
+    /// While a search takes it from stop to stop, a number that no other such attempt has.
+    pub trial: Option<u64>,
 }
 
 /// What decides the resources of a run.
@@ -126,6 +128,7 @@ impl Point {
             ignored: scenario.ignored,
             job: scenario.job,
             is_of_another_release: false,
+            trial: None,
             label: label(keys, &values),
             values,
             source,
@@ -154,6 +157,7 @@ impl Point {
             warnings: Vec::new(),
             effective: 0,
             is_of_another_release: true,
+            trial: None,
         }
     }
 

@@ -328,7 +328,7 @@ impl<'a> Stream<'a> {
         resources: Resources,
     ) -> Result<(Findings, Point), Failure> {
         let run = |trial| {
-            let point = self.point(trial)?;
+            let point = Point { trial: Some(warpsim_transport::random()), ..self.point(trial)? };
             // If a run failed because the scenario was edited meanwhile, reading that again says so.
             self.run_once(trial, &point, &plan.path(&point), resources)
                 .or_else(|failure| self.point(trial).and(Err(failure)))
@@ -389,7 +389,7 @@ impl<'a> Stream<'a> {
         }
         // An interrupted run may be past a stop, and can't go back to it.
         directory::remove_run(folder);
-        self.dealer.iter().for_each(|dealer| dealer.discard(point));
+        let _trial = self.dealer.as_ref().map(|dealer| dealer.begin_trial(point));
 
         let ([warm, stops @ ..], mut earlier) = (self.times(trial), None);
         let (mut drops, mut backlog) = (0, Backlog::default());
@@ -503,6 +503,7 @@ pub(super) fn run(
 ) -> Result<Value, Failure> {
     let flags = Vec::from_iter(until.map(|until| OsString::from(format!("--until={}ps", until.0))));
     let failure = match dealer {
+        Some(_) if Status::of(folder).is_final() => None,
         Some(dealer) => dealer.run(point, folder, &flags)?,
         None => run_here(point, folder, resources, &flags)?,
     };

@@ -6,13 +6,14 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use clap::Args;
 use miette::miette;
 use serde_json::{Value, json};
+use warpsim_run_folder::Made;
 
 use super::capacity::{self, RATE, Service};
 use super::goal;
@@ -25,6 +26,7 @@ use super::status;
 use super::stored_search::stored_answer;
 use super::study::{Study, rounded, show_answer};
 use crate::console;
+use crate::directory::SWEEP;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Source};
@@ -94,17 +96,25 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
         return Ok(());
     }
     let stream = stream?;
-    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.claim()?;
-    let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
-    let _claim =
-        claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
+    let _made = Made::of(&out);
+    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![key.into()]) }.hold()?;
+    let lock = |out: &Path| {
+        let claim = status::try_lock(out).while_(format_args!("writing in {}", out.display()))?;
+        claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", out.display())))
+    };
+    // A new folder gets its lock only once nothing can refuse the command.
+    let early = plan.out.join(SWEEP).exists().then(|| lock(&plan.out)).transpose()?;
     let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
     let all = Resources { cores, memory: scheduler::free_memory() };
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
     let limits = Limits { cores: flags.workers.map(usize::from), ..Limits::default() };
-    let connect =
-        |machines| Dealer::connect(machines, &plan.out, (limits, false), *json, &StopSignals::default());
-    let (dealer, study) = (machines.map(connect).transpose()?, Study { scheduler, plan, json: *json });
+    let connect = |machines| Dealer::connect(machines, &plan.out, limits, *json, &StopSignals::default());
+    let mut dealer = machines.map(connect).transpose()?;
+    plan.claim()?;
+    let _claim = early.map_or_else(|| lock(&plan.out), Ok)?;
+    // Its machines go however it ends.
+    dealer.iter_mut().for_each(|dealer| dealer.is_over = true);
+    let study = Study { scheduler, plan, json: *json };
     if let Some(mut service) = service {
         service.dealer = dealer;
         return service.search(study);

@@ -72,6 +72,13 @@ pub(super) fn cores() -> usize {
     cores.min(crate::slurm::cores_here().unwrap_or(cores))
 }
 
+/// How many runs a study may have under way beside so many `machines`. Each keeps files open here, and so do results that arrive.
+pub(super) fn most_runs(machines: usize) -> usize {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let files = files.map_or(usize::MAX, |files| files as usize);
+    (files.saturating_sub(64 + 16 * machines) / 2).max(files / 8).max(1)
+}
+
 /// What the machine can give without swapping, or a container's or a job's limit if that is less.
 pub(super) fn free_memory() -> Bytes {
     let limits = [warpsim_runtime::available_memory(), crate::slurm::memory_here().map(|memory| memory.0)];

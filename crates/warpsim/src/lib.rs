@@ -12,6 +12,7 @@ mod interruption;
 #[cfg(feature = "network")]
 mod network;
 mod provenance;
+mod replacement;
 mod report;
 mod retry;
 mod run;

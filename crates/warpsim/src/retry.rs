@@ -65,6 +65,11 @@ fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
+/// Whether this process has replaced one that was refused.
+pub(crate) fn is_repeat() -> bool {
+    Handover::received().is_some()
+}
+
 /// Waits, if this process has replaced one that was refused. The time is random, so that runs which were refused together take turns.
 pub(crate) fn pause(signals: &StopSignals) -> Result<(), Failure> {
     let Some(Handover { short_since, process_name, .. }) = Handover::received() else { return Ok(()) };

@@ -25,11 +25,18 @@ use crate::preemption::StopSignals;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
-use crate::{directory, host, overwrite, records, retry, sequential, tiny_run, upgrade};
+use crate::{directory, host, overwrite, records, replacement, retry, sequential, tiny_run, upgrade};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     if arguments.fidelity == Fidelity::Flow {
         return estimate::run(arguments, models);
+    }
+    replacement::around(&arguments.common.out(), || run_packets(arguments, models))
+}
+
+fn run_packets(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
+    if arguments.overwrite && retry::is_repeat() {
+        replacement::begin();
     }
     // A sequential run catches them only once it has work to save.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
@@ -125,15 +132,17 @@ fn run_in_folder(
     let starting = warn_if_disk_is_slow(&out);
     let successor = Successor::enter(&out, job)?;
     if arguments.overwrite {
-        estimate::make_way(&out, job)?;
+        replacement::begin();
     }
     let is_new = arguments.overwrite && !overwrite::has_run_of(&out, job);
     drop(starting);
     let machines = fleet.clone().filter(|fleet| !fleet.is_local());
     let heard = signals.clone();
     let start = Start { arguments, models, scenario: &scenario, fleet, cores, is_tiny, launch, signals };
-    let Room { parent, order, is_new_elsewhere } =
-        start.make_room().inspect_err(|why| _ = is_new && give_up(&out, job, why, true))?;
+    let Room { parent, order, is_new_elsewhere } = start.make_room().inspect_err(|why| {
+        _ = is_new && give_up(&out, job, why, true);
+        replacement::end();
+    })?;
     let order_id = order.id;
     let outcome = start.run(parent, order, &successor);
     successor.settle();
@@ -151,6 +160,7 @@ fn run_in_folder(
     {
         machines.give_up(settings, (!keeps_checkpoints).then_some(order_id), &heard);
     }
+    replacement::end();
     outcome
 }
 

@@ -221,7 +221,7 @@ fn bytes_of(held: &str) -> Vec<u8> {
 }
 
 /// Whether a file is the one that a job of any release has `stored`: as text, as bytes, or if it `is_large` as the hash of either.
-pub(super) fn is_stored_as(file: &Path, stored: &str, is_large: bool) -> io::Result<bool> {
+pub fn is_stored_as(file: &Path, stored: &str, is_large: bool) -> io::Result<bool> {
     if is_large {
         return Ok(describe(
             blake3::Hasher::new().update_reader(Contents::of(NamedFile::open(file)?, u64::MAX)?)?,

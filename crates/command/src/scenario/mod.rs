@@ -27,7 +27,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 pub(crate) use changed_keys::changed_keys;
 use document::Document;
 use files::Files;
-pub use files::{DOUBTFUL, read_text};
+pub use files::{DOUBTFUL, is_stored_as, read_text};
 pub use finding::Finding;
 pub use ignored::IgnoredKey;
 use indicatif::HumanBytes;

@@ -112,7 +112,7 @@ pub(crate) extern "C" fn exit_out_of_memory() -> ! {
             1
         }
     };
-    signal_hook::low_level::exit(status.into())
+    super::abrupt_exit::exit_abruptly(status)
 }
 
 /// Has all of this process's threads allocate from one heap. Call it before any is started. The C library would give

@@ -1,5 +1,6 @@
 //! How processes fail: handlers that hang, and the limits on memory and processes.
 
+pub(crate) mod abrupt_exit;
 pub(crate) mod memory;
 pub(crate) mod process_failure;
 pub(crate) mod process_limit;

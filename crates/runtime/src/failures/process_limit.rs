@@ -79,7 +79,7 @@ impl Shortage {
 fn exit_out_of_threads() -> ! {
     LAST_RESORT.get().into_iter().for_each(|call| call());
     _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
-    signal_hook::low_level::exit(if IS_LAUNCHED.load(Relaxed) { OUT_OF_THREADS_STATUS.into() } else { 1 })
+    super::abrupt_exit::exit_abruptly(if IS_LAUNCHED.load(Relaxed) { OUT_OF_THREADS_STATUS } else { 1 })
 }
 
 /// Starts a thread that is not joined.

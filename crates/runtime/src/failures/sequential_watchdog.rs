@@ -66,7 +66,7 @@ pub fn watch_this_thread(
             }
             if let Some(failure) = look() {
                 // An ordinary exit would unmap the stack on which a thread that has overflowed its own is held.
-                signal_hook::low_level::exit(report(failure).into());
+                super::abrupt_exit::exit_abruptly(report(failure));
             }
         }
     };

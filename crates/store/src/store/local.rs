@@ -16,6 +16,11 @@ impl Store {
         name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
     }
 
+    /// Where a folder has a file that is in no pack, for sending it a part at a time.
+    pub fn path_in(folder: &std::path::Path, id: crate::FileId) -> std::path::PathBuf {
+        folder.join(name::of_file(id).as_ref())
+    }
+
     /// Whether a folder is seen to lack any of those that a store is made with.
     pub fn lacks_a_part(folder: &std::path::Path) -> bool {
         name::FOLDERS.iter().any(|part| crate::is_absent(&folder.join(part)))

@@ -11,14 +11,18 @@
 //! | `dealing` | the study's side |
 //! | `machine` | a machine's side |
 //! | `protocol`, `wire` | their messages, and how those travel |
-//! | `shelf` | copies of checkpoints, and the scenarios' files |
+//! | `shelf`, `visit` | copies of checkpoints and the scenarios' files, and how others reach them |
+//! | `copying`, `leftovers` | how a checkpoint is copied, and where a run's start looks for one |
 //! | `tuning` | which flags a study may give |
 
+mod copying;
 mod dealing;
+mod leftovers;
 mod machine;
 mod protocol;
 mod shelf;
 mod tuning;
+mod visit;
 mod wire;
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
@@ -26,7 +30,8 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use clap::Args;
-pub(super) use dealing::{Dealer, Limits, forget_copy};
+pub(super) use dealing::{Dealer, Limits};
+pub(super) use leftovers::Leftovers;
 pub use machine::{JoinFlags, join};
 use miette::miette;
 pub(super) use tuning::require_only_tuning;
@@ -67,7 +72,6 @@ pub(super) struct HostFlags {
 pub(super) struct Machines {
     fleet: Option<Fleet>,
     listen: Option<SocketAddr>,
-    secret: Secret,
     checkpoint_traffic: Bytes,
 }
 
@@ -80,8 +84,7 @@ impl HostFlags {
         // Nothing that can't be computed again is kept on the hosts, so it does no harm if two names stand for one machine.
         let fleet = self.file.as_deref().map(|file| Fleet::remote(parse_hosts(file, true)?, &self.launch));
         let Self { listen, checkpoint_traffic, .. } = *self;
-        let secret = if listen.is_some() { shared_secret()? } else { Secret::generate() };
-        let machines = Machines { fleet: fleet.transpose()?, listen, secret, checkpoint_traffic };
+        let machines = Machines { fleet: fleet.transpose()?, listen, checkpoint_traffic };
         Ok(self.are_given().then_some(machines))
     }
 }

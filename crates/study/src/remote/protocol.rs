@@ -1,14 +1,17 @@
 //! The messages between a study and its machines. None can name a path or a program.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_catalog::{CheckpointFileId, Commit};
 use warpsim_model::Time;
 use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
+use warpsim_store::FileId;
 use warpsim_transport::Secret;
 
 use crate::arguments::Fidelity;
@@ -18,8 +21,14 @@ use crate::point::{Point, RUNS, folder_of};
 use crate::run_names::is_name_of_a_run;
 use crate::scheduler::Resources;
 
+/// A machine that waits for a study calls at least this often.
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+
 /// It keeps an estimate apart from the packets of the same scenario.
 const OF_AN_ESTIMATE: &str = "estimate@";
+/// A search takes a trial from stop to stop, and could not go back from a later one. So each has a name of its own: this, a
+/// number that is drawn for it, and its folder's.
+const OF_A_TRIAL: &str = "trial@";
 
 /// The name of a run's folder on a machine. Any other text can't be deserialised.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,9 +49,23 @@ impl RunName {
         folder.file_name()?.to_string_lossy().into_owned().try_into().ok()
     }
 
-    pub fn of_point(point: &Point) -> Option<Self> {
-        let Self(name) = Self::of(&point.folder)?;
-        Some(Self(if point.fidelity == Fidelity::Flow { format!("{OF_AN_ESTIMATE}{name}") } else { name }))
+    pub fn of_point(point: &Point) -> Self {
+        let Self(name) = Self::of(&point.folder).expect("a run's folder ends in its hash");
+        match (point.trial, point.fidelity) {
+            (Some(number), _) => Self(format!("{OF_A_TRIAL}{number:x}@{name}")),
+            (None, Fidelity::Flow) => Self(format!("{OF_AN_ESTIMATE}{name}")),
+            (None, Fidelity::Packet) => Self(name),
+        }
+    }
+
+    /// Such a run is of use only to the command that has begun it.
+    pub fn is_trial(&self) -> bool {
+        self.0.starts_with(OF_A_TRIAL)
+    }
+
+    /// Whether the study in this folder has begun the run, and lacks its files.
+    pub fn is_open_in(&self, out: &Path) -> bool {
+        self.inside(&out.join(RUNS)).is_dir() && !self.is_over_in(out)
     }
 
     /// Whether the study in this folder has the run's files.
@@ -71,15 +94,20 @@ pub(super) struct Ticket {
     pub number: u64,
 }
 
+impl Ticket {
+    /// The number under which a machine that leaves sends a copy from its shelf. No dealing has it.
+    pub const OF_A_KEEPER: u64 = 0;
+}
+
 /// Who has a [shelf](super::shelf).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Keeper {
     Study,
-    /// With its number, and its `name:port`.
-    Machine(usize, String),
+    /// With its number, its `name:port`, and the id of its [`Hello`].
+    Machine(usize, String, u64),
 }
 
-/// The name of a file on a shelf.
+/// The name on a shelf of a file that scenarios name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Key([u8; 32]);
 
@@ -93,11 +121,39 @@ impl Key {
     }
 }
 
-/// A copy of one checkpoint.
+/// A commit's record, and the files of its state.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Contents {
-    pub time: Time,
-    pub files: Vec<Key>,
+pub(super) struct Checkpoint {
+    pub commit: Commit,
+    pub states: Vec<CheckpointFileId>,
+}
+
+impl Checkpoint {
+    /// The states come first, since a run may soon prune them.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        let rows = self.commit.rows.iter().flat_map(|rows| rows.ids()).map(FileId::Piece);
+        self.states.iter().copied().map(FileId::Checkpoint).chain(rows)
+    }
+}
+
+/// What a place has of a run.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Stock {
+    /// The latest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Those that are not known to be damaged.
+    pub files: BTreeSet<FileId>,
+}
+
+impl Stock {
+    pub fn whole(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.checkpoints.iter().filter(|it| it.files().all(|id| self.files.contains(&id)))
+    }
+
+    /// That of the latest whole checkpoint, or else zero.
+    pub fn time(&self) -> Time {
+        self.whole().next().map_or(Time::ZERO, |it| it.commit.time())
+    }
 }
 
 /// What a shelf can be asked.
@@ -105,28 +161,35 @@ pub(super) struct Contents {
 pub(super) enum Request {
     /// Asks the study whom to fetch a file from that a scenario names.
     Source(Key),
-    Contents(RunName),
-    /// A part of a file of a copy, or without a run, of a file that a scenario names.
-    Get {
-        run: Option<RunName>,
+    /// A part of such a file.
+    Input {
         key: Key,
         offset: u64,
     },
+    Stock(RunName),
+    /// A part of a file of a copy.
+    Get {
+        run: RunName,
+        id: FileId,
+        offset: u64,
+    },
+    /// The parts of one `upload` have the same number.
     Put {
         run: RunName,
-        key: Key,
+        id: FileId,
+        upload: u64,
         offset: u64,
         bytes: ByteBuf,
     },
-    /// All these files have been put, and take the place of an earlier copy.
-    Complete(RunName, Contents),
+    /// All its files have been put.
+    Record(RunName, Checkpoint),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
     /// There is none while all are busy.
     Source(Option<Keeper>),
-    Contents(Option<Contents>),
+    Stock(Stock),
     Part(ByteBuf),
     Done,
     Refused(String),
@@ -151,10 +214,12 @@ pub(super) struct Hello {
     pub port: Option<u16>,
     /// The runs that have a folder there.
     pub folders: Vec<RunName>,
-    /// Those of them that it has gone on with, or finished, by itself.
+    /// Those of them that it has gone on with, finished or stopped by itself.
     pub under_way: Vec<(RunName, Resources)>,
     /// The copies on its shelf.
     pub copies: Vec<(RunName, Time)>,
+    /// Whether it has come only to hand its work over.
+    pub is_leaving: bool,
 }
 
 /// A run, as a machine is given it.
@@ -186,8 +251,10 @@ pub(super) enum Order {
     Abandon(RunName),
     /// The same, but remove the folder and any copy.
     Discard(RunName),
-    /// Remove a copy from the shelf.
-    Forget(RunName),
+    /// Remove a copy from the shelf, if it is from before this time.
+    Forget(RunName, Time),
+    /// The study has all that came with a run's end.
+    Heard(Ticket),
     /// The study is ending. Unless it `is_over`, it may be started again.
     Leave {
         is_over: bool,
@@ -227,8 +294,10 @@ pub(super) enum Ending {
     Reached(String),
     /// This is its `estimate.json`.
     Estimated(String),
-    /// A signal has stopped it, or its machine is lost.
+    /// A signal has stopped it.
     Stopped,
+    /// Its machine has gone without warning.
+    Lost,
     Failed(String),
     /// The study's own disk is full, which no other machine would change.
     NoRoom(String),

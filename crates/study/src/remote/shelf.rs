@@ -1,102 +1,85 @@
-//! A folder with copies of checkpoints, the latest of each run, and with the files that scenarios name.
+//! A folder with copies of checkpoints, and with the files that scenarios name. The study has one, and so has each machine.
 //!
-//! The study has one, and so has each machine. A shelf knows nothing of what it holds. It syncs nothing, since whoever
-//! uses a file checks it, and a copy that is lost costs only time.
+//! Each run's part is an ordinary store. It keeps the two latest checkpoints, whoever has sent them and in whatever order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::thread;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use serde_bytes::ByteBuf;
+use warpsim_command::records::{self, Stores};
 use warpsim_model::Time;
-use warpsim_store::own;
-use warpsim_transport::{Credentials, Line};
+use warpsim_run_folder::{remove_cache, remove_if_empty};
+use warpsim_store::{DataFile, FileId, Store, entries_of, own};
 
+use super::copying::{Place, error, stock_of};
 use super::lock;
-use super::protocol::{Answer, Contents, Key, Request, RunName};
+use super::protocol::{Answer, Checkpoint, Key, Request, RunName, Stock};
+use super::visit::{PART_BYTES, part_of};
 
-/// Files travel in parts of this size, each of which is asked for or confirmed. A shorter part is the last.
-pub(super) const PART_BYTES: usize = 1 << 20;
-/// The subfolder that it is, and the file in a run's folder there that lists the others, with their lengths.
 const FOLDER: &str = "shelf";
-const CONTENTS: &str = "contents";
 const INPUTS: &str = "inputs";
-/// How long another machine gets to pick up, and then to answer each request.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(10)];
-
-/// A way to a shelf.
-pub(super) type Ask<'a> = dyn FnMut(Request) -> io::Result<Answer> + 'a;
+/// The subfolder of a run's part in which large files wait for the rest of their bytes.
+const ARRIVING: &str = "arriving";
+/// Each time that it is asked what it has of a run, it reads about so many sound files, or bytes, again.
+const REREAD: (usize, u64) = (256, 32 << 20);
 
 pub(super) struct Shelf {
+    pub folder: PathBuf,
+    /// A run's part is changed in one of these. They also bound how many files are in memory at once.
+    turns: [Mutex<()>; 8],
+    audits: Mutex<HashMap<RunName, Audit>>,
+}
+
+/// How far the reading of a run's files has got, and which have failed.
+#[derive(Clone, Default)]
+struct Audit {
+    last: Option<FileId>,
+    failed: BTreeSet<FileId>,
+}
+
+/// One run's part.
+pub(super) struct Part<'a> {
+    shelf: &'a Shelf,
+    run: &'a RunName,
     folder: PathBuf,
-    /// Two machines may complete copies of one run.
-    turn: Mutex<()>,
 }
 
 impl Shelf {
     pub fn inside(folder: &Path) -> Arc<Self> {
-        Arc::new(Self { folder: folder.join(FOLDER), turn: Mutex::default() })
+        Arc::new(Self { folder: folder.join(FOLDER), turns: Default::default(), audits: Mutex::default() })
+    }
+
+    pub fn part<'a>(&'a self, run: &'a RunName) -> Part<'a> {
+        Part { shelf: self, run, folder: run.inside(&self.folder) }
     }
 
     pub fn answer(&self, request: Request) -> Answer {
+        let read = |file: PathBuf, offset| own::open(&file).and_then(|file| part_of(file, offset));
         let answer = match request {
             Request::Source(_) => Ok(Answer::Source(None)),
-            Request::Contents(run) => Ok(Answer::Contents(self.contents(&run))),
-            Request::Get { run, key, offset } => {
-                let file = run.map_or_else(|| self.input(key), |run| key.inside(&run.inside(&self.folder)));
-                own::open(&file).and_then(|file| part_of(file, offset))
+            Request::Input { key, offset } => read(self.input(key), offset),
+            Request::Stock(run) => self.part(&run).stock().map(Answer::Stock),
+            Request::Get { run, id, offset } => read(Store::path_in(&self.part(&run).folder, id), offset),
+            Request::Put { run, id, upload, offset, bytes } => {
+                self.part(&run).receive(id, (upload, offset), bytes.into_vec()).map(|()| Answer::Done)
             }
-            Request::Put { run, key, offset, bytes } => {
-                self.put(&run, key, offset, &bytes).map(|()| Answer::Done)
-            }
-            Request::Complete(run, contents) => self.complete(&run, &contents).map(|()| Answer::Done),
+            Request::Record(run, checkpoint) => self.part(&run).record(&checkpoint).map(|()| Answer::Done),
         };
         answer.unwrap_or_else(|error| Answer::Refused(error.to_string()))
     }
 
-    /// There are none if a power cut has left a file short. No file that is listed is sent again, so it would spoil all later copies.
-    fn contents(&self, run: &RunName) -> Option<Contents> {
-        let folder = run.inside(&self.folder);
-        let (contents, lengths): (Contents, Vec<u64>) =
-            postcard::from_bytes(&own::read(&folder.join(CONTENTS)).ok()?).ok()?;
-        (lengths_in(&folder, &contents)? == lengths).then_some(contents)
-    }
-
-    fn put(&self, run: &RunName, key: Key, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let folder = run.inside(&self.folder);
-        let (file, mut draft) = (key.inside(&folder), key.inside(&folder));
-        draft.set_extension("part");
-        let mut open = if offset == 0 { self.begin(&draft)? } else { own::append(&draft)? };
-        if open.metadata()?.len() != offset {
-            return Err(io::Error::other("a part is missing"));
-        }
-        // What a full disk has taken would only be in the way.
-        open.write_all(bytes).inspect_err(|_| _ = fs::remove_file(&draft))?;
-        if bytes.len() < PART_BYTES { fs::rename(draft, file) } else { Ok(()) }
-    }
-
     /// Makes a file afresh, in a subfolder of the shelf.
     pub fn begin(&self, file: &Path) -> io::Result<File> {
-        Vec::from_iter(file.ancestors().skip(1).take(3)).into_iter().rev().try_for_each(own::make)?;
-        _ = fs::remove_file(file);
-        own::create(file)
+        self.make(file.parent().expect("it is on the shelf")).and_then(|()| own::create(file))
     }
 
-    fn complete(&self, run: &RunName, contents: &Contents) -> io::Result<()> {
-        let (_turn, folder) = (lock(&self.turn), run.inside(&self.folder));
-        let lengths = lengths_in(&folder, contents).ok_or_else(|| io::Error::other("a file is missing"))?;
-        let (list, draft) = (folder.join(CONTENTS), folder.join(CONTENTS).with_extension("part"));
-        self.begin(&draft)?
-            .write_all(&postcard::to_stdvec(&(contents, lengths)).map_err(io::Error::other)?)?;
-        fs::rename(draft, &list)?;
-        let files = BTreeSet::from_iter(contents.files.iter().map(|key| key.inside(&folder)).chain([list]));
-        let found = fs::read_dir(folder)?.flatten().map(|entry| entry.path());
-        found.filter(|file| !files.contains(file)).for_each(|file| _ = fs::remove_file(file));
-        Ok(())
+    /// Makes a subfolder, and those above it up to the one that the shelf is in.
+    fn make(&self, folder: &Path) -> io::Result<()> {
+        let steps = folder.ancestors().take_while(|step| step.starts_with(&self.folder));
+        Vec::from_iter(steps.chain(self.folder.parent())).into_iter().rev().try_for_each(own::make)
     }
 
     /// Where a file that a scenario names is, once it has been fetched.
@@ -104,107 +87,152 @@ impl Shelf {
         key.inside(&self.folder.join(INPUTS))
     }
 
-    /// The time of a copy that is not complete is zero.
-    pub fn copies(&self) -> Vec<(RunName, Time)> {
-        let time = |run: &RunName| self.contents(run).map_or(Time::ZERO, |contents| contents.time);
-        RunName::all_in(&self.folder).into_iter().map(|run| (run.clone(), time(&run))).collect()
+    pub fn runs(&self) -> Vec<RunName> {
+        RunName::all_in(&self.folder)
     }
 
-    pub fn forget(&self, run: &RunName) {
-        _ = fs::remove_dir_all(run.inside(&self.folder));
+    /// Each run that it can list, with the time of its latest whole copy, or else zero.
+    pub fn copies(&self) -> Vec<(RunName, Time)> {
+        let time = |run: &RunName| self.part(run).listing().ok().map(|stock| stock.time());
+        self.runs().into_iter().filter_map(|run| Some((run.clone(), time(&run)?))).collect()
+    }
+
+    /// Removes a run's part, if it is seen to have no copy as late as this.
+    pub fn forget(&self, run: &RunName, before: Time) {
+        let part = self.part(run);
+        let _turn = part.turn();
+        if before == Time::MAX || part.listing().is_ok_and(|stock| stock.time() < before) {
+            _ = remove_cache(&part.folder);
+            lock(&self.audits).remove(run);
+        }
     }
 
     /// Removes the scenarios' files, and the shelf too unless it has copies.
     pub fn tidy(&self) {
-        _ = fs::remove_dir_all(self.folder.join(INPUTS));
-        _ = fs::remove_dir(&self.folder);
-    }
-
-    /// Answers another machine, on a thread of its own, until that hangs up.
-    pub fn serve(self: Arc<Self>, line: Line) {
-        _ = thread::Builder::new().spawn(move || -> io::Result<()> {
-            loop {
-                let request = postcard::from_bytes(&line.receive(PATIENCE[1])?).map_err(io::Error::other)?;
-                line.send(postcard::to_stdvec(&self.answer(request)).map_err(io::Error::other)?);
-            }
-        });
+        _ = remove_cache(&self.folder.join(INPUTS));
+        remove_if_empty(&self.folder);
     }
 }
 
-/// The lengths of a copy's files, unless one is missing.
-fn lengths_in(folder: &Path, contents: &Contents) -> Option<Vec<u64>> {
-    contents.files.iter().map(|key| Some(fs::metadata(key.inside(folder)).ok()?.len())).collect()
-}
-
-/// A way to another machine's shelf.
-pub(super) fn call(address: &str, credentials: &Credentials) -> io::Result<Box<Ask<'static>>> {
-    let line = Line::call(address, credentials, PATIENCE[0]).map_err(io::Error::other)?;
-    Ok(Box::new(move |request| {
-        line.send(postcard::to_stdvec(&request).map_err(io::Error::other)?);
-        postcard::from_bytes(&line.receive(PATIENCE[1])?).map_err(io::Error::other)
-    }))
-}
-
-pub(super) fn part_of(mut file: impl Read + Seek, offset: u64) -> io::Result<Answer> {
-    let mut part = Vec::new();
-    file.seek(SeekFrom::Start(offset))?;
-    file.take(PART_BYTES as u64).read_to_end(&mut part).map(|_| Answer::Part(part.into()))
-}
-
-impl Answer {
-    /// For one that is not what was asked for.
-    pub fn into_error(self) -> io::Error {
-        io::Error::other(if let Self::Refused(why) = self { why } else { "the answer makes no sense".into() })
+impl<'a> Part<'a> {
+    pub fn exists(&self) -> bool {
+        Store::is_in(&self.folder)
     }
 
-    pub fn done(self) -> io::Result<()> {
-        if let Self::Done = self { Ok(()) } else { Err(self.into_error()) }
+    fn turn(&self) -> MutexGuard<'a, ()> {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.run);
+        lock(&self.shelf.turns[hash as usize % self.shelf.turns.len()])
     }
-}
 
-/// Fetches a whole file.
-pub(super) fn get(ask: &mut Ask, run: Option<&RunName>, key: Key, mut into: impl Write) -> io::Result<()> {
-    for offset in (0..).step_by(PART_BYTES) {
-        match ask(Request::Get { run: run.cloned(), key, offset })? {
-            Answer::Part(part) if part.len() < PART_BYTES => return into.write_all(&part),
-            Answer::Part(part) => into.write_all(&part)?,
-            other => return Err(other.into_error()),
+    fn stores(&self) -> io::Result<Stores> {
+        self.shelf.make(&self.folder)?;
+        Stores::in_folder(&self.folder).map_err(error)
+    }
+
+    fn listing(&self) -> io::Result<Stock> {
+        if self.exists() { stock_of(&self.stores()?) } else { Ok(Stock::default()) }
+    }
+
+    fn audit(&self) -> Audit {
+        lock(&self.shelf.audits).get(self.run).cloned().unwrap_or_default()
+    }
+
+    /// Takes some bytes of a file. Each upload has a draft of its own, which is named for its checkpoint's time if it has one.
+    fn receive(&mut self, id: FileId, (upload, offset): (u64, u64), bytes: Vec<u8>) -> io::Result<()> {
+        let time = if let FileId::Checkpoint(file) = id { file.checkpoint.time } else { Time::MAX };
+        let draft = self.folder.join(ARRIVING).join(format!("{}-{upload}", time.0));
+        let is_last = bytes.len() < PART_BYTES;
+        if offset > 0 || !is_last {
+            let mut open = if offset == 0 { self.shelf.begin(&draft)? } else { own::append(&draft)? };
+            let is_next = open.metadata()?.len() == offset;
+            let written = if is_next { open.write_all(&bytes) } else { Err(error("a part is missing")) };
+            // What a full disk has taken would only be in the way.
+            written.inspect_err(|_| _ = fs::remove_file(&draft))?;
         }
+        if !is_last {
+            return Ok(());
+        }
+        let _turn = self.turn();
+        let bytes = if offset == 0 { Ok(bytes) } else { own::read(&draft) };
+        _ = fs::remove_file(draft);
+        self.put(&DataFile::check(id, bytes?.into()).map_err(error)?)
     }
-    unreachable!("no file is that long")
+
+    /// Removes the states, and their drafts, that are no later than the latest whole checkpoint and not of the last two.
+    fn prune(&self, stock: &Stock) -> io::Result<()> {
+        let (kept, time) =
+            (Vec::from_iter(stock.whole().take(2).map(|it| it.commit.checkpoint)), stock.time());
+        for draft in entries_of(&self.folder.join(ARRIVING))? {
+            let of = draft.file_name().to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
+            if of.is_some_and(|of| Time(of) <= time) {
+                _ = fs::remove_file(draft.path());
+            }
+        }
+        let (store, runtime) = self.store()?;
+        let states = runtime.block_on(store.checkpoint_files()).map_err(error)?.into_iter();
+        let old = states.filter(|it| it.checkpoint.time <= time && !kept.contains(&it.checkpoint));
+        runtime.block_on(store.remove(old.map(FileId::Checkpoint))).map_err(error)
+    }
+
+    fn store(&self) -> io::Result<(Store, records::Runtime)> {
+        Ok((Store::existing(&self.folder).map_err(error)?, records::runtime().map_err(error)?))
+    }
 }
 
-/// Sends one.
-pub(super) fn put(ask: &mut Ask, run: &RunName, key: Key, bytes: &[u8]) -> io::Result<()> {
-    (0..=bytes.len()).step_by(PART_BYTES).try_for_each(|offset| {
-        let bytes = ByteBuf::from(&bytes[offset..bytes.len().min(offset + PART_BYTES)]);
-        ask(Request::Put { run: run.clone(), key, offset: offset as u64, bytes })?.done()
-    })
+impl Place for Part<'_> {
+    /// A file that fails is left out, so that it is sent again. It stays, and is tried again, since it may be the only copy.
+    fn stock(&mut self) -> io::Result<Stock> {
+        let mut stock = self.listing()?;
+        if stock.files.is_empty() {
+            return Ok(stock);
+        }
+        let ((store, runtime), mut audit) = (self.store()?, self.audit());
+        let is_sound = |id: FileId| (0..2).any(|_| runtime.block_on(store.is_intact(id.into())));
+        audit.failed.retain(|id| stock.files.contains(id) && !is_sound(*id));
+        let rows = stock.files.iter().copied().filter(|id| id.piece().is_some());
+        let (done, to_come): (Vec<_>, Vec<_>) = rows.partition(|&id| Some(id) <= audit.last);
+        // The states are replaced by every copy, but the rows must last.
+        let states =
+            stock.checkpoints.iter().take(1).flat_map(|it| it.files()).filter(|id| id.piece().is_none());
+        let (mut files, mut bytes) = (0, 0);
+        for id in to_come.into_iter().chain(done).chain(Vec::from_iter(states)) {
+            if files >= REREAD.0 || bytes >= REREAD.1 {
+                break;
+            } else if is_sound(id) {
+                (files, bytes) = (files + 1, bytes + runtime.block_on(store.size_of(id)));
+            } else {
+                audit.failed.insert(id);
+            }
+            audit.last = id.piece().map(FileId::Piece);
+        }
+        stock.files = &stock.files - &audit.failed;
+        lock(&self.shelf.audits).insert(self.run.clone(), audit);
+        Ok(stock)
+    }
+
+    fn get(&mut self, id: FileId) -> io::Result<DataFile> {
+        self.stores()?.get(id).map_err(error)
+    }
+
+    fn put(&mut self, file: &DataFile) -> io::Result<()> {
+        self.stores()?.put(file).map_err(error)?;
+        lock(&self.shelf.audits).entry(self.run.clone()).and_modify(|it| _ = it.failed.remove(&file.id()));
+        Ok(())
+    }
+
+    fn record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let _turn = self.turn();
+        self.stores()?.record(&checkpoint.commit).map_err(error)?;
+        let mut stock = self.listing()?;
+        stock.files = &stock.files - &self.audit().failed;
+        if stock.time() < checkpoint.commit.time() {
+            return Err(error("a file is missing"));
+        }
+        // What stays only takes room.
+        _ = self.prune(&stock);
+        Ok(())
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before() {
-        let (folder, run) = (tempfile::tempdir().unwrap(), RunName::of("a-0123456789ab".as_ref()).unwrap());
-        let shelf = Shelf::inside(folder.path());
-        let ask: &mut Ask = &mut |request| Ok(shelf.answer(request));
-        let files =
-            [0, 5, PART_BYTES, 2 * PART_BYTES + 1].map(|size| (Key::of(&size), vec![size as u8; size]));
-        let complete = |time, files: &[(Key, _)]| {
-            let files = files.iter().map(|file| file.0).collect();
-            shelf.answer(Request::Complete(run.clone(), Contents { time: Time(time), files })).done()
-        };
-        files[..3].iter().for_each(|(key, bytes)| put(ask, &run, *key, bytes).unwrap());
-        assert!(complete(1, &files[..3]).is_ok() && complete(2, &files[1..]).is_err());
-        assert_eq!(shelf.copies(), [(run.clone(), Time(1))]);
-        put(ask, &run, files[3].0, &files[3].1).unwrap();
-        complete(2, &files[1..]).unwrap();
-        for (nth, (key, bytes)) in files.iter().enumerate() {
-            let mut found = Vec::new();
-            assert_eq!(get(ask, Some(&run), *key, &mut found).is_ok() && found == *bytes, nth > 0);
-        }
-    }
-}
+mod tests;

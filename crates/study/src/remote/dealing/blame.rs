@@ -19,6 +19,9 @@ use crate::remote::protocol::RunName;
 const SOUND_HOSTS_TRIED: usize = 3;
 /// Or on this many, if every machine has just failed a run.
 const SUSPECTS_TRIED: usize = 10;
+/// A run may be what kills its machines, as by its memory. Once it has lost the first of these numbers of them with no new
+/// checkpoint, it gets a machine to itself, and with the second it has failed.
+const LOSSES: [u32; 2] = [3, 10];
 
 impl Board {
     /// Whether a machine on which a run has not failed passes a `test`.
@@ -42,12 +45,34 @@ impl Board {
         })
     }
 
+    pub fn is_under_suspicion(&self, run: &RunName) -> bool {
+        self.losses.get(run).is_some_and(|losses| losses.count >= LOSSES[0])
+    }
+
+    /// For a run whose last attempt was lost with its machine.
+    pub fn judge_loss(&mut self, run: &RunName) -> Setback {
+        let losses = self.losses.entry(run.clone()).or_default();
+        losses.count += 1;
+        match losses.count {
+            count if count >= LOSSES[1] => Setback::Failed(format!(
+                "its machine was lost {count} times in a row before the run got any further; it may need more memory than they have"
+            )),
+            count if count >= LOSSES[0] => Setback::KeepsLosingHosts,
+            _ => Setback::HostFailed,
+        }
+    }
+
     pub fn judge_failure(&mut self, run: &RunName, host: usize, why: &str) -> Setback {
         let others = || self.links().filter(|link| link.0 != host).map(|(other, _)| &self.members[other]);
         let (member, is_any_sound) = (&self.members[host], others().any(|other| !other.is_suspect()));
         // Among a thousand machines, three new ones may well be unfit.
         let is_proven = member.has_finished_a_run || !others().any(|other| other.has_finished_a_run);
-        let is_short = Failure::Other(miette!("{why}")).shortage().is_some();
+        let is_short = Failure::Other(miette!("{why}")).shortage().is_some()
+            || member
+                .link
+                .as_ref()
+                .zip(self.tasks.get(run))
+                .is_some_and(|(link, it)| !link.can_hold(it.demand));
         let (was_suspect, name) = (member.is_suspect(), member.name.clone());
         self.members[host].note_failure(self.now, is_any_sound);
         let first = Failures { hosts: BTreeSet::new(), sound: 0, since: self.now };

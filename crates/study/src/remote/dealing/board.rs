@@ -12,7 +12,7 @@ use warpsim_model::Time;
 use super::member::{Link, Member};
 use super::settings::{Limits, Settings, WAIT_NOTICE};
 use super::sources::Sources;
-use super::task::{Attempt, Failures, Task, Work};
+use super::task::{Attempt, Failures, Losses, Task, Work};
 use crate::child::ChildProgress;
 use crate::console::warn;
 use crate::point::Demand;
@@ -44,6 +44,9 @@ pub(super) struct Board {
     /// Which shelves have a copy of each run's checkpoint, the latest first.
     pub copies: HashMap<RunName, Vec<(Time, Keeper)>>,
     pub failures: HashMap<RunName, Failures>,
+    pub losses: HashMap<RunName, Losses>,
+    /// Those of a search that are going on.
+    pub trials: HashSet<RunName>,
     pub sources: Sources,
     /// For how long no machine has answered.
     pub outage: Duration,
@@ -100,10 +103,8 @@ impl Board {
         for (run, offers) in Vec::from_iter(self.offers.extract_if(|_, offers| now - offers[0].1 > OFFER)) {
             offers.into_iter().for_each(|(host, _)| self.vacate(host, &run));
         }
-        if self.settings.resumes {
-            self.order_copies();
-            self.judge_races();
-        }
+        self.order_copies();
+        self.judge_races();
     }
 
     /// Takes a machine on. Of what it has, the study no longer needs the runs that are `over`.
@@ -148,7 +149,8 @@ impl Board {
         if self.farewell.is_none() {
             member.tell(format!("{} {}", member.name, if link.is_leaving { "has left" } else { why }));
         }
-        link.runs.keys().for_each(|run| self.end_attempt(run, host, Ending::Stopped));
+        let ending = || if link.is_leaving { Ending::Stopped } else { Ending::Lost };
+        link.runs.keys().for_each(|run| self.end_attempt(run, host, ending()));
         self.offers.retain(|_, offers| {
             offers.retain(|offer| offer.0 != host);
             !offers.is_empty()
@@ -178,15 +180,26 @@ impl Board {
     }
 
     /// The best machine that has room for a run and is `allowed`: one that has its folder, then one that is not suspect, and
-    /// then the one with most free cores.
+    /// then the one with most free cores. A run goes beyond a machine's limits only if it is within no other's.
     pub fn place(
         &self,
         run: &RunName,
         (demand, share): (Demand, usize),
         allowed: impl Fn(usize, &Link) -> bool,
     ) -> Option<(usize, Resources)> {
+        let is_within_any = self.links().any(|(host, link)| {
+            !link.is_leaving
+                && link.can_hold(demand)
+                && self.failures.get(run).is_none_or(|it| !it.hosts.contains(&host))
+        });
+        let has_company = |link: &Link| {
+            link.runs.keys().any(|other| self.is_under_suspicion(other) || self.is_under_suspicion(run))
+        };
         let offer = |(host, link): (usize, &Link)| {
             let (member, resources) = (&self.members[host], link.fit(demand, share)?);
+            if is_within_any && !link.can_hold(demand) || has_company(link) {
+                return None;
+            }
             let merit = (link.folders.contains(run), !member.is_suspect(), link.free_cores());
             (!member.is_resting(self.now) && allowed(host, link)).then_some((merit, host, resources))
         };
@@ -220,7 +233,7 @@ impl Board {
         })?;
         let others = self.offers.remove(run).into_iter().flatten().filter(|offer| offer.0 != host);
         others.for_each(|(other, _)| self.vacate(other, run));
-        let (work, attempts, ending, is_preempted, is_arriving, copying, racing) = Default::default();
+        let (work, attempts, ending, is_preempted, copying, racing) = Default::default();
         let task = Task {
             index,
             demand,
@@ -228,7 +241,6 @@ impl Board {
             attempts,
             ending,
             is_preempted,
-            is_arriving,
             starter: thread::current(),
             copying,
             racing,
@@ -285,6 +297,12 @@ impl Board {
         let now = self.now;
         let attempts = self.task_of(host, ticket).into_iter().flat_map(|task| &mut task.attempts);
         attempts.filter(|attempt| attempt.host == host).for_each(|attempt| attempt.note(progress, now));
+        if self.task_of(host, ticket).is_some() {
+            let losses = self.losses.entry(ticket.run.clone()).or_default();
+            if progress.committed > losses.furthest {
+                *losses = Losses { furthest: progress.committed, count: 0 };
+            }
+        }
     }
 
     /// The run has this ending, unless it has another attempt that may yet do better.
@@ -326,6 +344,8 @@ impl Board {
     /// Removes whatever the machines have of a run.
     pub fn discard(&mut self, run: &RunName) {
         self.forget_copies(run, Time::MAX);
+        self.failures.remove(run);
+        self.losses.remove(run);
         for (host, _) in self.offers.remove(run).into_iter().flatten() {
             self.vacate(host, run);
         }

@@ -10,7 +10,7 @@ use warpsim_runtime::Job;
 
 use crate::remote::lock;
 use crate::remote::protocol::{Answer, Assignment, Key};
-use crate::remote::shelf::part_of;
+use crate::remote::visit::part_of;
 
 /// The study sends anything smaller to all machines at once.
 const WORTH_PASSING_ON: usize = 64 << 10;

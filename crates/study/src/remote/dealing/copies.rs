@@ -29,7 +29,7 @@ impl Board {
     }
 
     fn can_reach(&self, keeper: &Keeper) -> bool {
-        let Keeper::Machine(host, _) = keeper else { return true };
+        let Keeper::Machine(host, ..) = keeper else { return true };
         self.members[*host].link.as_ref().is_some_and(|link| link.shelf.as_ref() == Some(keeper))
     }
 
@@ -46,8 +46,8 @@ impl Board {
         let goes =
             |(time, keeper): &mut _| *time < before && (*keeper != Keeper::Study || before == Time::MAX);
         for (_, keeper) in copies.extract_if(.., goes) {
-            if let Keeper::Machine(host, _) = keeper {
-                self.members[host].send(&Order::Forget(run.clone()));
+            if let Keeper::Machine(host, ..) = keeper {
+                self.members[host].send(&Order::Forget(run.clone(), before));
             }
         }
         if copies.is_empty() {
@@ -64,7 +64,7 @@ impl Board {
     ) {
         let (now, listed) = (self.now, self.members.len());
         let keepers = Vec::from_iter(
-            keepers.iter().filter(|it| !matches!(it, Keeper::Machine(host, _) if *host >= listed)),
+            keepers.iter().filter(|it| !matches!(it, Keeper::Machine(host, ..) if *host >= listed)),
         );
         keepers.iter().for_each(|keeper| self.note_copy(&ticket.run, time, keeper));
         let Some(Task { copying, .. }) = self.task_of(host, ticket) else { return };
@@ -72,7 +72,7 @@ impl Board {
         if keepers.is_empty() {
             copying.not_before = now + RETRY;
         } else {
-            (copying.taken_at, copying.is_urgent) = (taken_at, false);
+            (copying.taken_at, copying.ended_at, copying.is_urgent) = (taken_at, Some(now), false);
             copying.bytes = Some(bytes).filter(|&bytes| bytes > 0).or(copying.bytes);
             self.forget_copies(&ticket.run, time);
         }
@@ -100,6 +100,10 @@ impl Board {
         };
         for (ticket, host, taken_at) in Vec::from_iter(self.tasks.iter().filter_map(due)) {
             let keepers = if is_heavy { self.keepers_for(&ticket, host) } else { Vec::new() };
+            // They must be told to forget it even if its sender is lost before it has reported.
+            let known = self.copies.entry(ticket.run.clone()).or_default();
+            let new = Vec::from_iter(keepers.iter().filter(|keeper| known.iter().all(|it| it.1 != **keeper)));
+            known.extend(new.into_iter().map(|keeper| (Time::ZERO, keeper.clone())));
             self.tasks
                 .entry(ticket.run.clone())
                 .and_modify(|task| task.copying.under_way = Some((host, taken_at)));
@@ -119,7 +123,7 @@ impl Board {
     fn keepers_for(&self, ticket: &Ticket, host: usize) -> Vec<Keeper> {
         const GOLDEN: f64 = 0.618_033_988_749_895;
         let former = self.copies_of(&ticket.run).into_iter().filter_map(|(_, keeper)| match keeper {
-            Keeper::Machine(keeper, _) => Some(keeper),
+            Keeper::Machine(keeper, ..) => Some(keeper),
             Keeper::Study => None,
         });
         let count = self.members.len();

@@ -66,6 +66,11 @@ impl Link {
         self.scheduler.all.cores.saturating_sub(self.runs.values().map(|run| run.cores).sum())
     }
 
+    /// Whether a run would be within its limits, if it had the machine to itself.
+    pub fn can_hold(&self, demand: Demand) -> bool {
+        self.scheduler.fit_demand(demand, 1, &[]).is_some_and(|it| it.times_in(self.scheduler.all) > 0)
+    }
+
     /// What a run gets there, if it fits. It is one of so many that the machine may expect.
     pub fn fit(&self, demand: Demand, share: usize) -> Option<Resources> {
         let taken = || Vec::from_iter(self.runs.values().copied());

@@ -30,8 +30,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use board::Board;
 use catalogue::Catalogue;
@@ -46,11 +46,10 @@ use task::Work;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_store::held;
-use warpsim_transport::{Credentials, Line};
+use warpsim_transport::{Credentials, Line, Secret};
 
-use super::protocol::{Ending, Keeper, Order, RunName};
-use super::shelf::Shelf;
-use super::{DEALT, Machines, lock};
+use super::protocol::{Ending, Keeper, LONGEST_PAUSE, Order, RunName};
+use super::{Leftovers, Machines, lock, shared_secret};
 use crate::child::{ChildProgress, Run, Setback, TICK};
 use crate::failure::{Failure, While};
 use crate::point::Point;
@@ -66,6 +65,8 @@ const FIRST_TRIES: u32 = 3;
 const HOMECOMING: Duration = Duration::from_secs(20);
 /// How long machines get to tidy up at the end.
 const FAREWELL: Duration = Duration::from_secs(5);
+/// A study that is over has listened for this long at least, so that every machine which was waiting for it is told.
+const ROLL_CALL: Duration = LONGEST_PAUSE.saturating_add(Duration::from_millis(500));
 
 pub(crate) struct Dealer {
     office: Arc<Office>,
@@ -73,6 +74,7 @@ pub(crate) struct Dealer {
     pub is_over: bool,
     /// The thread that keeps the board's time ends when this is dropped.
     tending: Option<(mpsc::Sender<()>, thread::JoinHandle<Option<Logins>>)>,
+    began: Instant,
     challenged_at: Mutex<Instant>,
 }
 
@@ -85,46 +87,41 @@ pub(crate) struct RemoteRun {
     office: Arc<Office>,
 }
 
-fn name_of(point: &Point) -> RunName {
-    RunName::of_point(point).expect("a run's folder ends in its hash")
-}
+/// A search's run that is taken from stop to stop. Once this is dropped, nobody keeps anything of it.
+pub(crate) struct Trial<'a>(&'a Dealer, RunName);
 
-/// Removes the copy of a run's checkpoint that the study in this folder may have.
-pub(crate) fn forget_copy(out: &Path, point: &Point) {
-    RunName::of_point(point).iter().for_each(|run| Shelf::inside(&out.join(DEALT)).forget(run));
+impl Drop for Trial<'_> {
+    fn drop(&mut self) {
+        let Self(dealer, run) = self;
+        dealer.board().trials.remove(run);
+        dealer.board().discard(run);
+        dealer.office.leftovers.shelf.forget(run, Time::MAX);
+    }
 }
 
 impl Dealer {
     /// Opens the port, and logs in to each host. It waits a little for those, so that the first does not get the runs that
-    /// others have checkpoints of, or too many workers for each.
+    /// others have checkpoints of, or too many workers for each. It may refuse the command, and writes nothing.
     pub fn connect(
-        Machines { fleet, listen, secret, checkpoint_traffic }: Machines,
+        Machines { fleet, listen, checkpoint_traffic }: Machines,
         out: &Path,
-        (limits, resumes): (Limits, bool),
+        limits: Limits,
         json: bool,
         signals: &StopSignals,
     ) -> Result<Self, Failure> {
+        let secret = if listen.is_some() { shared_secret()? } else { Secret::generate() };
         let listed =
             Vec::from_iter(fleet.iter().flat_map(|fleet| &fleet.hosts.0).map(|host| host.name.clone()));
         let members =
             (0..).zip(&listed).map(|(host, name)| Member::named(format!("{} ({name})", HostId(host))));
         let in_all = if listen.is_some() { limits } else { Limits { cores: None, memory: None, ..limits } };
-        let settings =
-            Settings { limits: in_all, is_listening: listen.is_some(), resumes, checkpoint_traffic };
-        let (mut board, shelf) = (Board::new(settings, members.collect()), Shelf::inside(&out.join(DEALT)));
-        shelf.copies().iter().for_each(|(run, time)| board.note_copy(run, *time, &Keeper::Study));
+        let settings = Settings { limits: in_all, is_listening: listen.is_some(), checkpoint_traffic };
+        let (mut board, leftovers) = (Board::new(settings, members.collect()), Leftovers::in_study(out));
+        leftovers.shelf.copies().iter().for_each(|(run, time)| board.note_copy(run, *time, &Keeper::Study));
         let is_on_loopback = listen.is_some_and(|address| address.ip().is_loopback());
         let (board, catalogue) = (board.into(), Catalogue::default());
-        let office = Arc::new(Office {
-            board,
-            out: out.into(),
-            shelf,
-            catalogue,
-            listed,
-            limits,
-            resumes,
-            is_on_loopback,
-        });
+        let office =
+            Arc::new(Office { board, out: out.into(), leftovers, catalogue, listed, limits, is_on_loopback });
         if let Some(address) = listen {
             announce(open_port(&office, address, &Credentials::derive(&secret))?, json);
         }
@@ -150,7 +147,16 @@ impl Dealer {
         {
             thread::sleep(TICK);
         }
-        Ok(Self { office, is_over: !resumes, tending, challenged_at: began.into() })
+        let dealer = Self { office, is_over: false, tending, began, challenged_at: began.into() };
+        dealer.require_build().map(|()| dealer)
+    }
+
+    fn require_build(&self) -> Result<(), Failure> {
+        let Board { members, settings, .. } = &*self.board();
+        match !settings.is_listening && members.iter().all(|member| member.has_another_build) {
+            true => Err(Failure::BadInput(miette!("every host has another build of warpsim"))),
+            false => Ok(()),
+        }
     }
 
     fn board(&self) -> MutexGuard<'_, Board> {
@@ -171,6 +177,7 @@ impl Dealer {
 
     /// Fails if there is no hope of a machine.
     pub fn require_hosts(&self) -> Result<(), Failure> {
+        self.require_build()?;
         let Board { members, outage, settings, .. } = &*self.board();
         let is_worth_a_try =
             |it: &Member| !it.has_another_build && (it.has_ever_answered || it.failed_logins < FIRST_TRIES);
@@ -180,10 +187,7 @@ impl Dealer {
         {
             return Ok(());
         }
-        Err(match members.iter().all(|member| member.has_another_build) {
-            true => Failure::BadInput(miette!("every host has another build of warpsim")),
-            false => Failure::Other(miette!("no host answers; run again to go on")),
-        })
+        Err(Failure::Other(miette!("no host answers; run again to go on")))
     }
 
     /// If machines have come that have runs, it returns how soon a run is to be dealt, the least first: one that is going
@@ -196,14 +200,14 @@ impl Dealer {
             return None;
         }
         Some(move |point: &Point| {
-            [&offered, &found].iter().filter(|set| !set.contains(&name_of(point))).count() as u8
+            [&offered, &found].iter().filter(|set| !set.contains(&RunName::of_point(point))).count() as u8
         })
     }
 
     /// Whether a run waits for a machine that is away, since it has failed on the others or that `may_have_it` from an earlier
     /// command. Other runs may go before it.
     pub fn awaits_a_host(&self, point: &Point, may_have_it: bool) -> bool {
-        let (board, name) = (self.board(), name_of(point));
+        let (board, name) = (self.board(), RunName::of_point(point));
         let is_unclaimed = || !board.has_been_found(&name);
         may_have_it && board.settings.is_listening && board.now < HOMECOMING && is_unclaimed()
             || board.awaits_a_host(&name)
@@ -211,7 +215,7 @@ impl Dealer {
 
     /// Finds room for a run, which is one of so many that are `waiting`.
     pub fn book(&self, index: usize, point: &Point, waiting: usize) -> Option<RemoteRun> {
-        let name = name_of(point);
+        let name = RunName::of_point(point);
         let (host, resources) = self.board().book(&name, index, point.demand(), waiting)?;
         Some(RemoteRun { host, index, name, resources, office: self.office.clone() })
     }
@@ -247,9 +251,11 @@ impl Dealer {
         }
     }
 
-    /// Removes whatever the machines have of a run.
-    pub fn discard(&self, point: &Point) {
-        self.board().discard(&name_of(point));
+    /// Has the machines keep what they have of a trial, for as long as it lasts.
+    pub fn begin_trial(&self, point: &Point) -> Trial<'_> {
+        let run = RunName::of_point(point);
+        self.board().trials.insert(run.clone());
+        Trial(self, run)
     }
 }
 
@@ -286,24 +292,23 @@ impl Drop for Dealer {
             thread.join().ok()?
         });
         let mut board = self.board();
-        if self.is_over {
-            let folders = board.links().flat_map(|(_, link)| &link.folders).filter(|_| !self.office.resumes);
-            let folders = Vec::from_iter(folders.cloned());
-            folders.iter().for_each(|run| board.discard(run));
-            Vec::from_iter(board.copies.keys().cloned())
-                .iter()
-                .for_each(|run| board.forget_copies(run, Time::MAX));
-        }
         board.farewell = Some(self.is_over);
         board.members.iter().for_each(|member| member.send(&Order::Leave { is_over: self.is_over }));
         drop(board);
         let (deadline, listed) = (Instant::now() + FAREWELL, self.office.listed.len());
         logins.into_iter().for_each(|mut logins| logins.end(deadline));
-        while self.board().links().any(|(host, _)| host >= listed) && Instant::now() < deadline {
+        let calls_the_roll = self.is_over && self.board().settings.is_listening;
+        while self.board().links().any(|(host, _)| host >= listed) && Instant::now() < deadline
+            || calls_the_roll && self.began.elapsed() < ROLL_CALL
+        {
             thread::sleep(TICK);
         }
-        self.office.shelf.tidy();
-        _ = fs::remove_dir(self.office.out.join(DEALT));
+        if self.is_over {
+            let Office { leftovers: Leftovers { shelf, .. }, out, .. } = &*self.office;
+            let is_over = |run: &&RunName| run.is_trial() || run.is_over_in(out);
+            shelf.runs().iter().filter(is_over).for_each(|run| shelf.forget(run, Time::MAX));
+        }
+        self.office.leftovers.tidy();
     }
 }
 
@@ -315,6 +320,9 @@ impl RemoteRun {
     pub fn start(&self, point: &Point, folder: &Path, flags: &[OsString]) {
         // An earlier command may have been killed as it wrote the files.
         directory::remove_drafts(folder);
+        if let Some(time) = self.office.leftovers.shelve(&self.name, point, folder) {
+            self.board().note_copy(&self.name, time, &Keeper::Study);
+        }
         let assignment = self.office.catalogue.assign(&point.job, flags.into());
         self.board().start(&self.name, Work { assignment, folder: folder.into(), job: point.job.clone() });
     }
@@ -347,13 +355,14 @@ impl Run for RemoteRun {
         let (is_preempted, (host, ending)) = (task.is_preempted, task.ending.take()?);
         match ending {
             Ending::Published | Ending::Estimated(_) => {
-                board.failures.remove(&self.name);
                 board.discard(&self.name);
                 None
             }
             Ending::Reached(_) => None,
             Ending::NoRoom(why) => Some(Setback::Failed(why)),
-            Ending::Stopped => (!is_preempted).then_some(Setback::HostFailed),
+            Ending::Stopped | Ending::Lost if is_preempted => None,
+            Ending::Stopped => Some(Setback::HostFailed),
+            Ending::Lost => Some(board.judge_loss(&self.name)),
             Ending::Failed(why) => Some(board.judge_failure(&self.name, host, &why)),
         }
     }

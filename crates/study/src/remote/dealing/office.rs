@@ -1,7 +1,7 @@
 //! What the study's threads share.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use warpsim_model::Bytes;
 use warpsim_transport::HostName;
@@ -9,19 +9,18 @@ use warpsim_transport::HostName;
 use super::board::Board;
 use super::catalogue::Catalogue;
 use super::settings::Limits;
-use crate::remote::shelf::Shelf;
+use crate::remote::Leftovers;
 use crate::scheduler::Resources;
 
 pub(super) struct Office {
     pub board: Mutex<Board>,
     /// The study's folder.
     pub out: PathBuf,
-    pub shelf: Arc<Shelf>,
+    pub leftovers: Leftovers,
     pub catalogue: Catalogue,
     /// The lines of the hosts file.
     pub listed: Vec<HostName>,
     pub limits: Limits,
-    pub resumes: bool,
     /// Whether only its own machine can join it.
     pub is_on_loopback: bool,
 }

@@ -16,7 +16,7 @@ use crate::scheduler::Resources;
 
 /// How long an attempt is left alone at first, and the time between two looks at a race.
 const LAP: Duration = Duration::from_secs(15);
-/// A challenger starts from a checkpoint that is no older, unless the run has no later one.
+/// A challenger starts from a copy that was made no longer ago, unless the run has no later one.
 const FRESH: Duration = Duration::from_secs(8);
 
 impl Board {
@@ -46,14 +46,17 @@ impl Board {
         for (_, run) in due {
             let task = &self.tasks[&run];
             let (index, first) = (task.index, task.attempts[0].host);
-            let is_stale = task.copying.taken_at.is_none_or(|taken_at| now - taken_at > FRESH);
+            let is_stale = task.copying.ended_at.is_none_or(|ended_at| now - ended_at > FRESH);
             if is_stale && self.has_news(&run, task) && !task.copying.has_failed(now) {
                 self.tasks.entry(run).and_modify(|task| task.copying.is_urgent = true);
                 continue;
             }
-            // One that has its folder has lost a race for it, or has failed at it.
+            // One that has its folder may have lost a race for it, so any other goes first.
             let is_new = |host, link: &Link| host != first && !link.folders.contains(&run);
-            if let Some((host, resources)) = self.place(&run, (task.demand, 1), is_new) {
+            let place = self.place(&run, (task.demand, 1), is_new);
+            if let Some((host, resources)) =
+                place.or_else(|| self.place(&run, (task.demand, 1), |host, _| host != first))
+            {
                 self.race(&run, host, resources);
                 started.push((index, host));
             }
@@ -67,9 +70,14 @@ impl Board {
             let ([first, second], racing) = (&task.attempts[..], &mut task.racing) else { return None };
             let times = [first, second].map(|attempt| attempt.progress.time);
             racing.ended_at = now;
-            // An estimate shows no progress, so both go on to the end.
-            if times[1] == Time::ZERO {
+            // Files may never arrive, and an estimate shows no progress. So both then go on to the end.
+            if first.is_arriving || second.is_arriving || times == [Time::ZERO; 2] {
                 return None;
+            }
+            // One that has yet to make a step keeps any other from racing.
+            if times[1] == Time::ZERO {
+                let is_late = now - second.dealt_at > LAP * (2 << racing.races.min(16));
+                return is_late.then(|| (run.clone(), second.number));
             }
             let (at, before) = *racing.last_look.get_or_insert((now, times));
             let [lead, challenge] = [0, 1].map(|nth| times[nth].0.saturating_sub(before[nth].0));

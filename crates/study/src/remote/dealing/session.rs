@@ -15,7 +15,7 @@ use warpsim_transport::Line;
 
 use super::member::{Link, Member, Site};
 use super::office::Office;
-use super::settings::Limits;
+use super::settings::{Limits, WAIT_NOTICE};
 use crate::claim::Claim;
 use crate::console::warn;
 use crate::directory::{self, ESTIMATE, LOG_HEADING, PARTIAL};
@@ -123,7 +123,11 @@ impl Session {
 
     fn greet(&mut self, hello: Hello) {
         let office = self.office.clone();
-        let is_over = |run: &&RunName| !office.resumes || run.is_over_in(&office.out);
+        // What else it has may be another study's.
+        let is_over = |run: &&RunName| match run.is_trial() {
+            true => !lock(&office.board).trials.contains(*run),
+            false => run.is_over_in(&office.out),
+        };
         let held = hello.folders.iter().chain(hello.copies.iter().map(|(run, _)| run));
         let over = HashSet::from_iter(held.filter(is_over).cloned());
         let mut board = lock(&office.board);
@@ -157,9 +161,9 @@ impl Session {
             scheduler: Scheduler { all, workers_per_run, tasks: 1 },
             runs: HashMap::new(),
             folders: Default::default(),
-            shelf: shelf.map(|address| Keeper::Machine(host, address)),
+            shelf: shelf.map(|address| Keeper::Machine(host, address, hello.id)),
             machine,
-            is_leaving: false,
+            is_leaving: hello.is_leaving,
             awaits_disk: false,
         };
         if !self.wire.is_closed() {
@@ -185,11 +189,9 @@ impl Session {
                         Answer::Source(Some(Keeper::Study))
                     }
                     Request::Source(key) => Answer::Source(board().source_for(host, key)),
-                    Request::Get { run: None, key, offset } => office.catalogue.part(key, offset),
-                    _ if board().task_of(host, &ticket).is_none() => {
-                        Answer::Refused("the run is elsewhere".into())
-                    }
-                    request => office.shelf.answer(request),
+                    Request::Input { key, offset } => office.catalogue.part(key, offset),
+                    _ if !self.takes_copies(host, &ticket) => Answer::Refused("the run is elsewhere".into()),
+                    request => office.leftovers.shelf.answer(request),
                 };
                 self.wire.send(&Order::Answer(ticket, answer));
             }
@@ -199,13 +201,18 @@ impl Session {
             }
             Report::Files(ticket, files) => {
                 let begin = |folder: PathBuf| PublicationWriter::begin(files, &folder);
-                if let Some(folder) = self.claim_folder(host, &ticket, true) {
+                // A machine that fails to read them begins again.
+                self.downloads.remove(&ticket);
+                if let Some(folder) = self.claim_folder(host, &ticket) {
                     let writer =
                         folder.map_err(|failure| io::Error::other(failure.to_string())).and_then(begin);
                     self.downloads.insert(ticket, writer);
                 }
             }
             Report::TableChunk(ticket, chunk) => {
+                if board().task_of(host, &ticket).is_none() {
+                    self.downloads.remove(&ticket);
+                }
                 // The folder may have the tables already.
                 if let Some(download) = self.downloads.get_mut(&ticket)
                     && let Ok(writer) = download
@@ -216,14 +223,16 @@ impl Session {
                 }
             }
             Report::Ended { ticket, log, ending } => {
-                let (download, is_result) =
-                    (self.downloads.remove(&ticket), matches!(ending, Ending::Estimated(_)));
-                let Some(folder) = self.claim_folder(host, &ticket, is_result) else { return };
-                let written = folder.and_then(|folder| write_ending(&folder, download, &log, &ending));
+                let download = self.downloads.remove(&ticket);
+                let written = self
+                    .claim_folder(host, &ticket)
+                    .map(|folder| write_ending(&folder?, download, &log, &ending));
+                self.wire.send(&Order::Heard(ticket.clone()));
                 let ending = match written {
-                    Ok(()) => ending,
-                    Err(failure) if failure.shortage().is_some() => Ending::NoRoom(failure.to_string()),
-                    Err(failure) => Ending::Failed(failure.to_string()),
+                    None => return,
+                    Some(Ok(())) => ending,
+                    Some(Err(failure)) if failure.shortage().is_some() => Ending::NoRoom(failure.to_string()),
+                    Some(Err(failure)) => Ending::Failed(failure.to_string()),
                 };
                 let mut board = board();
                 if board.task_of(host, &ticket).is_some() {
@@ -233,20 +242,21 @@ impl Session {
         }
     }
 
-    /// The run's folder in the study's, if the ticket still counts. An attempt that `has_result` has won any race.
-    fn claim_folder(
-        &self,
-        host: usize,
-        ticket: &Ticket,
-        has_result: bool,
-    ) -> Option<Result<PathBuf, Failure>> {
+    /// Whether the study's shelf serves a ticket: one that still counts, or a keeper's if no machine that answers has the run.
+    fn takes_copies(&self, host: usize, ticket: &Ticket) -> bool {
+        let is_own = ticket.number == Ticket::OF_A_KEEPER && ticket.run.is_open_in(&self.office.out);
+        let mut board = lock(&self.office.board);
+        let mut attempts = board.tasks.get(&ticket.run).into_iter().flat_map(|task| &task.attempts);
+        is_own && attempts.all(|it| board.now - board.members[it.host].heard > WAIT_NOTICE)
+            || board.task_of(host, ticket).is_some()
+    }
+
+    /// The run's folder in the study's, if the ticket still counts. An attempt wins a race only once its files are there.
+    fn claim_folder(&self, host: usize, ticket: &Ticket) -> Option<Result<PathBuf, Failure>> {
         let mut board = lock(&self.office.board);
         let task = board.task_of(host, ticket)?;
         let (folder, job) = task.work.as_ref().map(|work| (work.folder.clone(), work.job.clone()))?;
-        if has_result {
-            task.is_arriving = true;
-            board.abandon(&ticket.run, |attempt| attempt.host != host);
-        }
+        task.attempts.iter_mut().for_each(|attempt| attempt.is_arriving |= attempt.host == host);
         drop(board);
         Some(Claim::new(&folder, &job).map(|_| folder))
     }
@@ -268,6 +278,6 @@ fn write_ending(
             .while_(&doing),
         Ending::Reached(partial) => directory::publish_for_run(folder, PARTIAL, partial),
         Ending::Estimated(estimate) => directory::publish_for_run(folder, ESTIMATE, estimate),
-        Ending::Stopped | Ending::Failed(_) | Ending::NoRoom(_) => Ok(()),
+        Ending::Stopped | Ending::Lost | Ending::Failed(_) | Ending::NoRoom(_) => Ok(()),
     }
 }

@@ -24,7 +24,5 @@ pub(super) struct Settings {
     /// For machines that join. The listed ones each have their share.
     pub limits: Limits,
     pub is_listening: bool,
-    /// Whether runs go on from what machines have of them. A search's can't, since they may be past their stops.
-    pub resumes: bool,
     pub checkpoint_traffic: Bytes,
 }

@@ -24,8 +24,6 @@ pub(super) struct Task {
     /// With the machine. A run whose machine is lost counts as stopped.
     pub ending: Option<(usize, Ending)>,
     pub is_preempted: bool,
-    /// Whether its files are on their way.
-    pub is_arriving: bool,
     /// It is unparked at the end.
     pub starter: Thread,
     pub copying: Copying,
@@ -50,6 +48,8 @@ pub(super) struct Attempt {
     pub began: Option<(Duration, f64)>,
     /// When its last checkpoint was first heard of.
     pub committed_at: Duration,
+    /// Whether its files are on their way.
+    pub is_arriving: bool,
 }
 
 /// How its races have gone.
@@ -68,6 +68,15 @@ pub(super) struct Failures {
     pub since: Duration,
 }
 
+/// How a run has fared on machines that were lost under it.
+#[derive(Default)]
+pub(super) struct Losses {
+    /// The latest checkpoint that any attempt has reported.
+    pub furthest: Time,
+    /// How many machines it has lost since.
+    pub count: u32,
+}
+
 /// How far the copying of its checkpoints has got.
 #[derive(Default)]
 pub(super) struct Copying {
@@ -75,6 +84,8 @@ pub(super) struct Copying {
     pub under_way: Option<(usize, Duration)>,
     /// When that of the last copy was.
     pub taken_at: Option<Duration>,
+    /// When that copy was done.
+    pub ended_at: Option<Duration>,
     pub not_before: Duration,
     pub bytes: Option<u64>,
     /// Whether the next is to be made at once, as before a race.
@@ -95,7 +106,7 @@ impl Copying {
 
 impl Task {
     pub fn may_be_challenged(&self) -> bool {
-        self.attempts.len() == 1 && !self.is_preempted && !self.is_arriving
+        self.attempts.len() == 1 && !self.is_preempted
     }
 
     /// The attempt that is furthest on.
@@ -107,7 +118,16 @@ impl Task {
 impl Attempt {
     pub fn new(number: u64, host: usize, resources: Resources, now: Duration) -> Self {
         let progress = ChildProgress::default();
-        Self { number, host, resources, dealt_at: now, progress, began: None, committed_at: now }
+        Self {
+            number,
+            host,
+            resources,
+            dealt_at: now,
+            progress,
+            began: None,
+            committed_at: now,
+            is_arriving: false,
+        }
     }
 
     pub fn note(&mut self, progress: ChildProgress, now: Duration) {

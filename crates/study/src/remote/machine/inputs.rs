@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use warpsim_runtime::Job;
@@ -12,7 +12,8 @@ use warpsim_store::{held, own, sync_and_close};
 use super::errand::Work;
 use crate::remote::lock;
 use crate::remote::protocol::{Answer, Assignment, Keeper, Key, Report, Request};
-use crate::remote::shelf::{self, Ask};
+use crate::remote::visit::{Ask, download};
+use crate::scenario::is_stored_as;
 
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -37,17 +38,30 @@ impl Work {
             job.files = sets[&key].clone();
         }
         for (name, place) in &mut job.large_files {
-            if !(shop.trusts_study && Path::new(place).is_file()) {
-                let key = assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
-                *place = held::name_of(&self.fetch(*key, false)?).to_string_lossy().into_owned();
-            }
+            let key = *assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
+            let known = lock(&shop.large_files).get(&key).cloned();
+            let is_sound = |file: &PathBuf| {
+                file.is_file()
+                    && job.files.get(name).is_none_or(|hash| is_stored_as(file, hash, true).unwrap_or(false))
+            };
+            let file = match known
+                .or_else(|| Some(PathBuf::from(&*place)).filter(|it| shop.trusts_study && is_sound(it)))
+            {
+                Some(file) => file,
+                None => match self.fetch(key, false)? {
+                    file if is_sound(&file) => file,
+                    _ => self.fetch(key, true)?,
+                },
+            };
+            *place = held::name_of(&file).to_string_lossy().into_owned();
+            lock(&shop.large_files).insert(key, file);
         }
         Ok(job)
     }
 
-    /// A run checks its large files itself, and fails if one is damaged. So they are then fetched again.
+    /// A run fails if one of its large files is damaged. So they are then checked again before the next.
     pub(super) fn doubt_large_files(&self, keys: impl Iterator<Item = Key>) {
-        keys.for_each(|key| _ = fs::remove_file(self.shop.shelf.input(key)));
+        keys.for_each(|key| _ = lock(&self.shop.large_files).remove(&key));
     }
 
     /// One that `is_damaged` is fetched again, from the study.
@@ -57,7 +71,8 @@ impl Work {
         let draft = file.with_extension("part");
         let get = |ask: &mut Ask| {
             let mut open = shelf.begin(&draft)?;
-            let fetched = shelf::get(ask, None, key, &mut open).and_then(|()| sync_and_close(open));
+            let fetched = download(ask, |offset| Request::Input { key, offset }, &mut open)
+                .and_then(|()| sync_and_close(open));
             fetched.and_then(|()| fs::rename(&draft, &file)).inspect_err(|_| _ = fs::remove_file(&draft))
         };
         let mut outcome = Ok(());

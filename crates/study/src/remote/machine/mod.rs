@@ -8,17 +8,14 @@
 //! | `uplink` | reaches the study, and hears it |
 //! | `workshop` | what all its runs use |
 //! | `errand` | sees one run through |
-//! | `copying` | puts its checkpoints on shelves, and takes one down |
 //! | `inputs` | fetches the files that its scenario names |
 
-mod copying;
 mod errand;
 mod inputs;
 mod uplink;
 mod workshop;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -31,16 +28,16 @@ use errand::{Errand, Message, Post};
 use miette::miette;
 use uplink::Event;
 use warpsim_cluster::Error;
-use warpsim_model::Bytes;
-use warpsim_run_folder::{LOCK, Lock, Publication, write_atomically};
+use warpsim_model::{Bytes, Time};
+use warpsim_run_folder::{LOCK, Lock, Made, Publication, remove_if_empty, write_atomically};
 use warpsim_store::held;
 use warpsim_transport::{Credentials, Line, Secret};
 use workshop::Workshop;
 
-use super::protocol::{Hello, Login, Order, Report, RunName};
+use super::protocol::{Hello, Login, Order, Report, RunName, Ticket};
 use super::shelf::Shelf;
 use super::wire::Wire;
-use super::{DEALT, shared_secret};
+use super::{DEALT, shared_secret, visit};
 use crate::arguments::wall_time;
 use crate::child::folder_flag;
 use crate::failure::{Failure, While};
@@ -94,28 +91,37 @@ struct Machine {
     port: Option<u16>,
     study: Option<Arc<Wire>>,
     errands: BTreeMap<RunName, Errand>,
-    /// Once it is to exit, as soon as its runs have stopped.
+    /// The runs of which the study has yet to hear the end, with their tickets' numbers.
+    owed: BTreeMap<RunName, u64>,
+    /// Whether the study has stopped, and is hung up on once the errands are over.
+    is_parting: bool,
+    /// Once it is to exit, as soon as its runs have stopped and nothing is owed.
     outcome: Option<Result<(), Failure>>,
 }
 
 pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
     let trusts_study = flags.address == BY_LOGIN;
-    let (events, folder, secret, _lock) = if trusts_study { be_started()? } else { call(flags)? };
+    let (events, folder, secret, (_lock, _made)) = if trusts_study { be_started()? } else { call(flags)? };
     let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
     let (shelf, credentials) = (Shelf::inside(&folder), Credentials::derive(&secret));
-    let port = open_shelf(&shelf, &credentials);
+    let id = warpsim_transport::random();
+    let port = open_shelf(&shelf, id, &credentials);
     let own_flags = flags.pause_file.iter().map(|file| folder_flag("--pause-file", file)).collect();
-    let shop = Workshop { folder, shelf, file_sets: Mutex::default(), credentials, trusts_study, own_flags };
+    let (file_sets, large_files) = (Mutex::default(), Mutex::default());
+    let shop =
+        Workshop { folder, shelf, file_sets, large_files, credentials, trusts_study, own_flags }.into();
     let resources = Resources {
         cores: flags.workers.map_or_else(scheduler::cores, usize::from),
         memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
     };
-    let (id, errands) = (warpsim_transport::random(), BTreeMap::new());
-    let mut machine = Machine { shop: shop.into(), id, resources, port, study: None, errands, outcome: None };
+    let (study, errands, owed, is_parting, outcome) = Default::default();
+    let mut machine = Machine { shop, id, resources, port, study, errands, owed, is_parting, outcome };
 
     let mut last_probe = Instant::now();
-    while !(signals.is_urgent() || machine.outcome.is_some() && machine.errands.is_empty()) {
+    while !(signals.is_urgent()
+        || machine.outcome.is_some() && machine.errands.is_empty() && machine.owed.is_empty())
+    {
         match events.recv_timeout(if machine.outcome.is_some() { crate::child::TICK } else { TICK }) {
             Ok(event) => machine.note(event),
             Err(RecvTimeoutError::Disconnected) => std::thread::sleep(crate::child::TICK),
@@ -125,6 +131,9 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
             machine.leave(Ok(()));
         }
         machine.errands.retain(|_, errand| !errand.is_over());
+        if machine.errands.is_empty() && std::mem::take(&mut machine.is_parting) {
+            machine.study.iter().for_each(|study| study.close());
+        }
         if last_probe.elapsed() >= PROBE.1 {
             _ = write_atomically(&machine.shop.folder, PROBE.0, b"");
             last_probe = Instant::now();
@@ -134,17 +143,18 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
     machine.outcome.unwrap_or(Ok(()))
 }
 
-/// What the study says, and the folder, the secret and the folder's lock.
-type Beginning = (Receiver<Event>, PathBuf, Secret, Lock);
+/// What the study says, and the folder, the secret, the folder's lock, and the folders that were made on the way to it.
+type Beginning = (Receiver<Event>, PathBuf, Secret, (Lock, Made));
 
 fn be_started() -> Result<Beginning, Failure> {
     let (Login { folder, secret }, events, is_gone) = uplink::answer_login()?;
+    let made = Made::of(folder.as_ref());
     let folder = directory::hold(folder.as_ref())?;
     // An earlier process may still be stopping its runs here. It is waited for as long as the study waits for this one.
     loop {
         match warpsim_cluster::lock(&folder, true) {
             Err(Error::Busy(_)) if !is_gone() => {}
-            lock => return Ok((events, folder, secret, lock?)),
+            lock => return Ok((events, folder, secret, (lock?, made))),
         }
     }
 }
@@ -155,9 +165,11 @@ fn call(flags: &JoinFlags) -> Result<Beginning, Failure> {
         return Err(Failure::BadInput(miette!(help = help, "{} is no name:port", flags.address)));
     }
     let secret = shared_secret()?;
-    let (folder, lock) = take_a_subfolder(&std::path::absolute(&flags.out).while_("finding --out")?)?;
+    let out = std::path::absolute(&flags.out).while_("finding --out")?;
+    let made = Made::of(&out);
+    let (folder, lock) = take_a_subfolder(&out)?;
     let events = uplink::keep_calling(flags.address.clone(), &secret, flags.patience).while_("starting")?;
-    Ok((events, folder, secret, lock))
+    Ok((events, folder, secret, (lock, made)))
 }
 
 /// The first that no other process has. Machines may share a home, and what else is in `out` is the user's.
@@ -175,10 +187,14 @@ fn take_a_subfolder(out: &Path) -> Result<(PathBuf, Lock), Failure> {
 }
 
 /// Returns its port. A machine can do without one.
-fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials) -> Option<u16> {
+fn open_shelf(shelf: &Arc<Shelf>, id: u64, credentials: &Credentials) -> Option<u16> {
     let listen = |address: IpAddr, port| {
         let shelf = shelf.clone();
-        Line::listen((address, port).into(), credentials, move |line| shelf.clone().serve(line)).ok()
+        let serve = move |line| {
+            let shelf = shelf.clone();
+            visit::serve(line, id, move |request| shelf.answer(request))
+        };
+        Line::listen((address, port).into(), credentials, serve).ok()
     };
     let addresses = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
     let found =
@@ -189,25 +205,36 @@ fn open_shelf(shelf: &Arc<Shelf>, credentials: &Credentials) -> Option<u16> {
 impl Machine {
     fn note(&mut self, event: Event) {
         match event {
-            Event::Linked(_) if self.outcome.is_some() => {}
             Event::Linked(wire) => {
                 wire.send(&self.hello());
                 self.study = Some(wire);
+                if self.outcome.is_some() {
+                    self.return_copies();
+                }
             }
             Event::Order(order) => self.obey(order),
             Event::Unlinked => {
-                self.study = None;
+                (self.study, self.is_parting) = (None, false);
                 self.errands.values().for_each(|errand| errand.tell(Message::Unlinked));
             }
-            Event::GivenUp(outcome) => self.leave(outcome),
+            Event::GivenUp(outcome) => {
+                if !std::mem::take(&mut self.owed).is_empty() && outcome.is_err() {
+                    self.outcome = None;
+                }
+                self.leave(outcome)
+            }
         }
     }
 
     fn hello(&self) -> Hello {
         let folders = RunName::all_in(&self.shop.folder);
         let under_way = folders.iter().filter_map(|run| {
-            let is_finished = || Publication::is_in(&run.inside(&self.shop.folder));
-            let finished = || is_finished().then_some(Resources { cores: 1, memory: Bytes(1) });
+            // A run that this machine can go on with is dealt again like any other.
+            let is_to_send = || {
+                self.outcome.is_some() && self.owed.contains_key(run)
+                    || Publication::is_in(&run.inside(&self.shop.folder))
+            };
+            let finished = || is_to_send().then_some(Resources { cores: 1, memory: Bytes(1) });
             Some((run.clone(), self.errands.get(run).and_then(Errand::resources).or_else(finished)?))
         });
         Hello {
@@ -217,23 +244,26 @@ impl Machine {
             port: self.port,
             under_way: under_way.collect(),
             copies: self.shop.shelf.copies(),
+            is_leaving: self.outcome.is_some(),
             folders,
         }
     }
 
     fn obey(&mut self, order: Order) {
         let Some(study) = self.study.clone() else { return };
+        if let Order::Abandon(run) | Order::Discard(run) = &order {
+            self.owed.remove(run);
+        }
         let tell = |run: &RunName, message| self.errands.get(run).map(|errand| errand.tell(message));
         match order {
             Order::Ping => {
                 study.send(&Report::Pong(self.errands.values().filter_map(Errand::progress).collect()))
             }
-            // The study deals it again once this machine has gone.
-            Order::Start { .. } if self.outcome.is_some() => {}
             Order::Start { ticket, assignment, resources, copies } => {
+                self.owed.insert(ticket.run.clone(), ticket.number);
                 let (run, post) = (ticket.run.clone(), Post { study, ticket });
                 if !self.errands.get(&run).is_some_and(|errand| errand.report_to(&post)) {
-                    let former = self.errands.remove(&run);
+                    let former = (self.errands.remove(&run), self.outcome.is_some());
                     let errand = Errand::start(&self.shop, former, post, (*assignment, resources), copies);
                     self.errands.extend(errand.map(|errand| (run, errand)));
                 }
@@ -243,19 +273,36 @@ impl Machine {
             Order::Preempt(run) => _ = tell(&run, Message::Preempt),
             Order::Abandon(run) => _ = tell(&run, Message::Abandon),
             Order::Discard(run) => self.discard(run),
-            Order::Forget(run) => self.shop.shelf.forget(&run),
+            Order::Forget(run, before) => self.shop.shelf.forget(&run, before),
+            Order::Heard(ticket) => {
+                self.owed.retain(|run, number| (run, *number) != (&ticket.run, ticket.number))
+            }
             Order::Leave { is_over } => {
-                if is_over {
-                    // The study does not know of a copy whose sender was lost half way.
-                    self.shop.shelf.copies().iter().for_each(|(run, _)| self.shop.shelf.forget(run));
-                }
+                // A sender that was lost half way may have left files which are no copy.
+                self.shop.shelf.runs().iter().for_each(|run| self.shop.shelf.forget(run, Time(1)));
                 if is_over || self.shop.trusts_study {
+                    self.owed.clear();
                     self.leave(Ok(()));
-                } else {
+                } else if self.outcome.is_none() {
                     self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
                     console::warn("The sweep has stopped before its end, and is waited for.");
-                    study.close();
+                    self.return_copies();
+                    self.is_parting = true;
                 }
+            }
+        }
+    }
+
+    /// Offers the study the copies on the shelf, whose runs may have no other.
+    fn return_copies(&mut self) {
+        let Some(study) = self.study.clone() else { return };
+        for run in self.shop.shelf.runs() {
+            if !self.errands.contains_key(&run) {
+                let post = Post {
+                    study: study.clone(),
+                    ticket: Ticket { run: run.clone(), number: Ticket::OF_A_KEEPER },
+                };
+                self.errands.extend(Errand::return_copy(&self.shop, post).map(|errand| (run, errand)));
             }
         }
     }
@@ -272,6 +319,12 @@ impl Machine {
             self.outcome = Some(outcome);
             self.study.iter().for_each(|study| study.send(&Report::Leaving));
             self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
+            self.return_copies();
+            if self.study.is_none() && !self.owed.is_empty() {
+                console::warn(
+                    "This machine leaves once the sweep has answered and taken its work, or --patience ends.",
+                );
+            }
         }
     }
 
@@ -279,10 +332,9 @@ impl Machine {
         let Workshop { folder, shelf, trusts_study, .. } = &*self.shop;
         shelf.tidy();
         if RunName::all_in(folder).is_empty() {
-            [PROBE.0, LOCK].iter().for_each(|name| _ = fs::remove_file(folder.join(name)));
-            // After a login, also the folder of all hosts, and the study's own if it is only here for those.
-            let levels = if *trusts_study { 3 } else { 2 };
-            held::name_of(folder).ancestors().take(levels).for_each(|it| _ = fs::remove_dir(it));
+            [PROBE.0, LOCK].iter().for_each(|name| _ = std::fs::remove_file(folder.join(name)));
+            // After a login, also the folder of all hosts. Any above those are the user's, unless this process has made them.
+            held::name_of(folder).ancestors().take(1 + usize::from(*trusts_study)).for_each(remove_if_empty);
         }
     }
 }

@@ -15,7 +15,7 @@ use warpsim_transport::{Credentials, DialError, Line, Mismatch, Secret, random};
 
 use crate::console::warn;
 use crate::failure::{Failure, While};
-use crate::remote::protocol::{Login, Order};
+use crate::remote::protocol::{LONGEST_PAUSE, Login, Order};
 use crate::remote::wire::{Assembly, Way, Wire, frame_in};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const SILENT_TICKS: u32 = 15;
 const SILENT_TICKS_OF_A_LOGIN: u32 = 60;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before the next call doubles, from the first of these to the second. Up to half is taken off at random.
-const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(3)];
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), LONGEST_PAUSE];
 
 pub(super) enum Event {
     /// The study has this build, and waits for a hello.
@@ -138,7 +138,7 @@ pub(super) fn keep_calling(
                 }
                 outcome => {
                     let why = outcome.err().map_or("it has hung up".into(), |error| error.to_string());
-                    waited += began.elapsed().min(CALL_TIMEOUT) + pause;
+                    waited += began.elapsed().min(CALL_TIMEOUT);
                     if waited > patience {
                         break Failure::Other(miette!("no sweep answers at {address}: {why}"));
                     }
@@ -147,7 +147,9 @@ pub(super) fn keep_calling(
                     }
                 }
             }
-            thread::sleep(pause.mul_f64(1.0 - (random() % 512) as f64 / 1024.0));
+            let slept = pause.mul_f64(1.0 - (random() % 512) as f64 / 1024.0);
+            thread::sleep(slept);
+            waited += slept;
             pause = PAUSES[1].min(pause * 2);
         };
         _ = sender.send(Event::GivenUp(Err(failure)));

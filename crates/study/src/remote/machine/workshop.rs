@@ -15,6 +15,8 @@ pub(super) struct Workshop {
     pub shelf: Arc<Shelf>,
     /// The sets of files that jobs hold. One run fetches at a time, and the others wait for it.
     pub file_sets: Mutex<HashMap<Key, Arc<BTreeMap<String, String>>>>,
+    /// Where each large file is that has been found sound, until a run that has read it fails.
+    pub large_files: Mutex<HashMap<Key, PathBuf>>,
     pub credentials: Credentials,
     /// Whether the study has logged in here. It may then name files of this machine, as its user could.
     pub trusts_study: bool,

@@ -1,0 +1,33 @@
+//! Folders that a process makes for itself, and so may remove.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use warpsim_store::{is_absent, own, unless_absent};
+
+/// The steps of a path that were not there when a command began. Dropping it removes those that are empty.
+pub struct Made(Vec<PathBuf>);
+
+impl Made {
+    /// Call it before the folder is made.
+    pub fn of(folder: &Path) -> Self {
+        let is_new = |step: &&Path| step.file_name().is_some() && is_absent(step);
+        Self(folder.ancestors().take_while(is_new).map(Path::to_owned).collect())
+    }
+}
+
+impl Drop for Made {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|folder| remove_if_empty(folder));
+    }
+}
+
+/// For a folder whose name warpsim has chosen.
+pub fn remove_if_empty(folder: &Path) {
+    _ = fs::remove_dir(folder);
+}
+
+/// Removes a subfolder in which warpsim keeps only copies, with all that it holds.
+pub fn remove_cache(folder: &Path) -> io::Result<()> {
+    unless_absent(own::open_folder(folder).and_then(|_| fs::remove_dir_all(folder))).map(drop)
+}
