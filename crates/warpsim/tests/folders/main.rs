@@ -19,6 +19,7 @@ mod partial_bookings;
 mod partial_tables;
 mod provenance;
 mod readers;
+mod refusals;
 mod refused_locks;
 mod removal;
 mod renaming;
