@@ -12,6 +12,7 @@ use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, RunStatistics, Settings, Source, Status, StatusEvent, StopHandle,
     cannot_hand_on, refuse_removed_run, saved_name,
 };
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_run_folder::Publication;
@@ -19,7 +20,7 @@ use warpsim_runtime::{Job, Simulation, explain_refusal};
 use warpsim_store::{Store, own};
 use warpsim_transport::{Hosts, Secret};
 
-use crate::claim::Claim;
+use crate::claim::{Claim, require_claimable};
 use crate::console::warn_if_disk_is_slow;
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -58,6 +59,8 @@ pub fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), 
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let successor = Successor::enter(&out, &scenario.job)?;
+    require_claimable(&out, &scenario.job)?;
+    settings.require_store()?;
     let claim = Claim::hold(&out, &scenario.job)?;
     let out = claim.out.clone();
     let _lock = claim.lock(false)?;
@@ -137,7 +140,7 @@ fn bad_input(why: String) -> Failure {
 
 pub fn read_hosts(file: &Path, out: &Path) -> Result<Hosts, Failure> {
     // Once the run has begun, a dead machine's address may have gone to another. Hosts that run still find each other.
-    parse_hosts(file, out.join("job.json").exists())
+    parse_hosts(file, out.join("job.json").is_present())
 }
 
 pub fn parse_hosts(file: &Path, may_have_aliases: bool) -> Result<Hosts, Failure> {

@@ -10,9 +10,11 @@ use std::thread;
 
 use miette::miette;
 use warpsim_cluster::{Folder, Settings};
+use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{
-    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_of_run, report_page, set_aside,
+    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_and_locks, remove_files_of_run, report_page,
+    set_aside,
 };
 use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, is_absent};
@@ -137,6 +139,25 @@ pub fn conclude(out: &Path) -> Result<(), Failure> {
     set_aside::remove_all(out).while_(format_args!("removing the former run in {}", out.display()))
 }
 
+/// Whether a folder has nothing of any run.
+pub fn is_unused(out: &Path) -> bool {
+    [JOB, HOSTS, LAUNCHER, LOCK, RECEIPTS, set_aside::REPLACED].iter().all(|name| is_absent(&out.join(name)))
+}
+
+/// For a run that was refused in a folder which [was unused](is_unused): removes its files. Only by starting can it learn
+/// whether other machines and services will have it.
+pub fn withdraw(out: &Path, job: &Job) -> Result<(), Failure> {
+    let is_due = |out: &Path| has_job(out, job) && has_saved_nothing(out);
+    if is_due(out) {
+        let out = &hold(out)?;
+        let locks = Locks::take(out)?;
+        if locks.require_ended(out).map(|()| is_due(out))? {
+            remove_files_and_locks(out);
+        }
+    }
+    Ok(())
+}
+
 fn has_estimate(out: &Path) -> bool {
     !is_absent(&out.join(ESTIMATE))
 }
@@ -166,7 +187,7 @@ fn has_saved_nothing(out: &Path) -> bool {
     let look = || {
         let hosts = Folder::all(out)?.into_iter().map(|(_, host)| host);
         for folder in hosts.chain([directory::of_launcher(out)]) {
-            for store in entries_of(&folder)?.iter().map(|it| it.path()).filter(|it| !it.is_file()) {
+            for store in entries_of(&folder)?.iter().map(|it| it.path()).filter(|it| !it.is_plain_file()) {
                 if !Store::recorded_times(&store)?.is_empty() {
                     return Ok(true);
                 }
@@ -252,9 +273,9 @@ fn with_removable_run(
     if other_run_in(out, job)?.is_none() {
         return Ok(None);
     }
-    let above = out.join("..").canonicalize().while_("finding --out")?;
+    let above = fs::canonicalize(out.join("..")).while_("finding --out")?;
     if SWEEP_FOLDERS.iter().any(|name| above.ends_with(name))
-        && above.with_file_name(directory::SWEEP).exists()
+        && above.with_file_name(directory::SWEEP).is_present()
     {
         return Err(directory::occupied(out, "one of a sweep's runs"));
     }
@@ -284,7 +305,8 @@ struct Locks(Vec<(PathBuf, Lock)>);
 impl Locks {
     fn take(out: &Path) -> Result<Self, Failure> {
         let hosts = Folder::all(out).while_(format_args!("looking into {}", out.display()))?;
-        let folders = hosts.into_iter().map(|(_, folder)| folder).filter(|folder| folder.join(LOCK).exists());
+        let folders =
+            hosts.into_iter().map(|(_, folder)| folder).filter(|folder| folder.join(LOCK).is_present());
         let lock = |folder: PathBuf| Ok((folder.clone(), warpsim_cluster::lock(&folder, true)?));
         [out.into()].into_iter().chain(folders).map(lock).collect::<Result<_, _>>().map(Self)
     }

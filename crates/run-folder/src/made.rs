@@ -1,9 +1,10 @@
 //! Folders that a process makes for itself, and so may remove.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-use warpsim_store::{is_absent, own, unless_absent};
+use warpsim_files as fs;
+use warpsim_store::{is_absent, unless_absent};
 
 /// The steps of a path that were not there when a command began. Dropping it removes those that are empty.
 pub struct Made(Vec<PathBuf>);
@@ -29,5 +30,5 @@ pub fn remove_if_empty(folder: &Path) {
 
 /// Removes a subfolder in which warpsim keeps only copies, with all that it holds.
 pub fn remove_cache(folder: &Path) -> io::Result<()> {
-    unless_absent(own::open_folder(folder).and_then(|_| fs::remove_dir_all(folder))).map(drop)
+    unless_absent(fs::open_folder(folder).and_then(|_| fs::remove_dir_all(folder))).map(drop)
 }

@@ -1,9 +1,10 @@
 //! Removing a run's files, and none of its user's.
 
+use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
+use warpsim_files as fs;
 use warpsim_store::{entries_of, is_absent, own};
 
 use crate::atomic::drafted_name;
@@ -67,12 +68,16 @@ pub fn remove_files_of_run(out: &Path) -> io::Result<()> {
     fs::remove_file(out.join(JOB))
 }
 
+/// Likewise, with its locks.
+pub fn remove_files_and_locks(out: &Path) {
+    if remove_files_of_run(out).is_ok() || fence().is_ok() {
+        remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
+    }
+}
+
 /// Likewise for one of a sweep's runs, whose folder goes too if that leaves it empty.
 pub fn remove_run(out: &Path) {
-    if remove_files_of_run(out).is_err() && fence().is_err() {
-        return;
-    }
-    remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
+    remove_files_and_locks(out);
     _ = fs::remove_dir(out);
 }
 

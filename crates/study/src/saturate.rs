@@ -13,6 +13,7 @@ use std::thread;
 use clap::Args;
 use miette::miette;
 use serde_json::{Value, json};
+use warpsim_files::Look;
 use warpsim_run_folder::Made;
 
 use super::capacity::{self, RATE, Service};
@@ -103,7 +104,7 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", out.display())))
     };
     // A new folder gets its lock only once nothing can refuse the command.
-    let early = plan.out.join(SWEEP).exists().then(|| lock(&plan.out)).transpose()?;
+    let early = plan.out.join(SWEEP).is_present().then(|| lock(&plan.out)).transpose()?;
     let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
     let all = Resources { cores, memory: scheduler::free_memory() };
     let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };

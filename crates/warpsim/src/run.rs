@@ -7,9 +7,10 @@ use std::time::Instant;
 
 use warpsim_cluster::{Folder, Place, Settings, refuse_removed_run};
 use warpsim_command::estimate;
+use warpsim_files as fs;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
-use warpsim_run_folder::{Publication, in_launchers_way, set_aside};
+use warpsim_run_folder::{Made, Publication, in_launchers_way, set_aside};
 use warpsim_runtime::Job;
 
 use crate::arguments::{self, Fidelity, HostsFlag};
@@ -62,7 +63,7 @@ fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>),
         Some(HostsFlag::File(file)) => {
             let mut fleet =
                 Fleet::remote(host::read_hosts(file, &arguments.common.out())?, &arguments.launch)?;
-            fleet.file = file.is_file().then(|| file.clone());
+            fleet.file = fs::outside::is_file(file).then(|| file.clone());
             Some(fleet)
         }
         None => match Allocation::find(arguments.requeue)? {
@@ -86,8 +87,8 @@ fn try_out(
     signals: &StopSignals,
 ) -> Result<bool, Failure> {
     let out = arguments.common.out();
-    let full_path = out.canonicalize().while_("finding --out")?;
-    if arguments.from.iter().flat_map(|from| from.canonicalize()).any(|from| from == full_path) {
+    let full_path = fs::canonicalize(&out).while_("finding --out")?;
+    if arguments.from.iter().flat_map(fs::canonicalize).any(|from| from == full_path) {
         return Err(directory::occupied(&out, "the run that --from starts from"));
     }
     if arguments.check_handlers {
@@ -130,6 +131,7 @@ fn run_in_folder(
 
     let (out, job) = (common.out(), &scenario.job);
     let starting = warn_if_disk_is_slow(&out);
+    let unused = overwrite::is_unused(&out).then(|| Made::of(&out));
     let successor = Successor::enter(&out, job)?;
     if arguments.overwrite {
         replacement::begin();
@@ -161,6 +163,9 @@ fn run_in_folder(
         machines.give_up(settings, (!keeps_checkpoints).then_some(order_id), &heard);
     }
     replacement::end();
+    if unused.is_some() && matches!(outcome, Err(Failure::BadInput(_))) {
+        _ = overwrite::withdraw(&out, job);
+    }
     outcome
 }
 
@@ -250,6 +255,13 @@ impl<'a> Start<'a> {
         let Self { arguments, models, scenario, fleet, cores, is_tiny, launch, signals } = self;
         let (common, out) = (&arguments.common, arguments.common.out());
         let starting = warn_if_disk_is_slow(&out);
+        if exclusive
+            && claim::has_job(&out, &scenario.job)
+            && !Publication::is_in(&out)
+            && !arguments.check_handlers
+        {
+            common.settings(scenario, "")?.require_store()?;
+        }
         let mut claim = Claim::hold(&out, &scenario.job)?;
         claim.overwrite = overwrite;
         let out = claim.out.clone();
@@ -297,7 +309,7 @@ impl<'a> Start<'a> {
         {
             return display.verdict(&out);
         }
-        let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
+        let full_path = fs::canonicalize(&out).while_("finding --out")?;
         let settings = Settings { cores, ..common.settings(scenario, &full_path.to_string_lossy())? };
         let (here, hosts) = (claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts));
         if exclusive {

@@ -40,6 +40,11 @@ impl Settings {
         self.store.is_some() || !self.etcd.is_empty()
     }
 
+    /// Refuses a shared store that can't be opened. It comes before anything is written in the run's folder.
+    pub fn require_store(&self) -> Result<(), crate::Error> {
+        self.store.iter().try_for_each(|url| open_store(url, &self.job).map(drop))
+    }
+
     /// This run's own part of its shared store, if it has one. The run has the same name there as in etcd.
     pub fn own_store(&self) -> Result<Option<Store>, crate::Error> {
         let open = |url: &String| open_store(url, &self.job)?.of_run(&self.etcd_key).map_err(unusable);

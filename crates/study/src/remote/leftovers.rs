@@ -5,14 +5,15 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use warpsim_files::Look;
 use warpsim_model::Time;
 use warpsim_run_folder::remove_if_empty;
 use warpsim_store::entries_of;
 
-use super::DEALT;
 use super::copying::{Place, RunFolder, copy};
 use super::protocol::RunName;
 use super::shelf::Shelf;
+use super::{DEALT, OF_A_HOST};
 use crate::directory::HOSTS;
 use crate::point::Point;
 
@@ -25,8 +26,9 @@ pub(crate) struct Leftovers {
 impl Leftovers {
     pub fn in_study(out: &Path) -> Self {
         let (dealt, mut hosts) = (out.join(DEALT), HashMap::<_, Vec<_>>::new());
-        let is_hosts =
-            |folder: &PathBuf| folder.file_name().and_then(|it| it.to_str()?.parse::<u32>().ok()).is_some();
+        let is_hosts = |folder: &PathBuf| {
+            folder.file_name().is_some_and(|it| it.to_string_lossy().starts_with(OF_A_HOST))
+        };
         for host in entries_of(&dealt).unwrap_or_default().iter().map(|it| it.path()).filter(is_hosts) {
             for run in RunName::all_in(&host).into_iter().chain(Shelf::inside(&host).runs()) {
                 hosts.entry(run).or_default().push(host.clone());
@@ -39,7 +41,7 @@ impl Leftovers {
     pub fn give_to(&self, point: &Point, folder: &Path) {
         let (run, mut own) = (RunName::of_point(point), RunFolder::to_start_from(folder, &point.job));
         let mut part = self.shelf.part(&run);
-        if part.exists() {
+        if part.is_begun() {
             _ = copy(&mut part, &mut own);
         }
         self.gather(&run, point, &mut own);
@@ -48,7 +50,7 @@ impl Leftovers {
     /// Puts it on the study's shelf, for a run that is about to be dealt. Returns its time, unless the shelf was all that had any.
     pub(super) fn shelve(&self, run: &RunName, point: &Point, folder: &Path) -> Option<Time> {
         let (mut part, mut own) = (self.shelf.part(run), RunFolder::new(folder, &point.job));
-        let time = folder.join(HOSTS).exists().then(|| copy(&mut own, &mut part).ok()).flatten();
+        let time = folder.join(HOSTS).is_present().then(|| copy(&mut own, &mut part).ok()).flatten();
         time.map(|(time, _)| time).max(self.gather(run, point, &mut part))
     }
 
@@ -71,6 +73,6 @@ impl Leftovers {
     }
 
     pub fn has_shelf(&self) -> bool {
-        self.shelf.folder.exists()
+        self.shelf.folder.is_present()
     }
 }

@@ -45,6 +45,8 @@ use crate::launch::Fleet;
 
 /// The subfolder of a study's that has what is kept only while runs are dealt out.
 const DEALT: &str = "dealt";
+/// A listed host works in a subfolder of that, whose name is this and its own. Its line of the hosts file may change.
+const OF_A_HOST: &str = "host-";
 
 #[derive(Args)]
 pub(super) struct HostFlags {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::{CheckpointFileId, Commit};
+use warpsim_files::{self as fs, Look};
 use warpsim_model::Time;
 use warpsim_run_folder::Publication;
 use warpsim_runtime::Job;
@@ -65,21 +66,21 @@ impl RunName {
 
     /// Whether the study in this folder has begun the run, and lacks its files.
     pub fn is_open_in(&self, out: &Path) -> bool {
-        self.inside(&out.join(RUNS)).is_dir() && !self.is_over_in(out)
+        self.inside(&out.join(RUNS)).is_folder() && !self.is_over_in(out)
     }
 
     /// Whether the study in this folder has the run's files.
     pub fn is_over_in(&self, out: &Path) -> bool {
         match self.0.strip_prefix(OF_AN_ESTIMATE) {
-            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).exists(),
+            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).is_present(),
             None => Publication::is_in(&self.inside(&out.join(RUNS))),
         }
     }
 
     /// Those that have a folder in this one.
     pub fn all_in(folder: &Path) -> Vec<Self> {
-        let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| path.is_dir()).filter_map(|path| Self::of(&path)).collect()
+        let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.is_folder()).filter_map(|path| Self::of(&path)).collect()
     }
 
     pub fn inside(&self, folder: &Path) -> PathBuf {
@@ -95,7 +96,7 @@ pub(super) struct Ticket {
 }
 
 impl Ticket {
-    /// The number under which a machine that leaves sends a copy from its shelf. No dealing has it.
+    /// The number under which a machine sends a copy from its shelf. No dealing has it.
     pub const OF_A_KEEPER: u64 = 0;
 }
 
@@ -253,6 +254,8 @@ pub(super) enum Order {
     Discard(RunName),
     /// Remove a copy from the shelf, if it is from before this time.
     Forget(RunName, Time),
+    /// Send the study the copy that is on the shelf.
+    Return(RunName),
     /// The study has all that came with a run's end.
     Heard(Ticket),
     /// The study is ending. Unless it `is_over`, it may be started again.

@@ -3,13 +3,13 @@
 //! Each run's part is an ordinary store. It keeps the two latest checkpoints, whoever has sent them and in whatever order.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::{self, File};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use warpsim_command::records::{self, Stores};
+use warpsim_files::{self as fs, File};
 use warpsim_model::Time;
 use warpsim_run_folder::{remove_cache, remove_if_empty};
 use warpsim_store::{DataFile, FileId, Store, entries_of, own};
@@ -57,7 +57,7 @@ impl Shelf {
     }
 
     pub fn answer(&self, request: Request) -> Answer {
-        let read = |file: PathBuf, offset| own::open(&file).and_then(|file| part_of(file, offset));
+        let read = |file: PathBuf, offset| fs::open(&file).and_then(|file| part_of(file, offset));
         let answer = match request {
             Request::Source(_) => Ok(Answer::Source(None)),
             Request::Input { key, offset } => read(self.input(key), offset),
@@ -73,7 +73,7 @@ impl Shelf {
 
     /// Makes a file afresh, in a subfolder of the shelf.
     pub fn begin(&self, file: &Path) -> io::Result<File> {
-        self.make(file.parent().expect("it is on the shelf")).and_then(|()| own::create(file))
+        self.make(file.parent().expect("it is on the shelf")).and_then(|()| fs::create(file))
     }
 
     /// Makes a subfolder, and those above it up to the one that the shelf is in.
@@ -115,7 +115,7 @@ impl Shelf {
 }
 
 impl<'a> Part<'a> {
-    pub fn exists(&self) -> bool {
+    pub fn is_begun(&self) -> bool {
         Store::is_in(&self.folder)
     }
 
@@ -130,7 +130,7 @@ impl<'a> Part<'a> {
     }
 
     fn listing(&self) -> io::Result<Stock> {
-        if self.exists() { stock_of(&self.stores()?) } else { Ok(Stock::default()) }
+        if self.is_begun() { stock_of(&self.stores()?) } else { Ok(Stock::default()) }
     }
 
     fn audit(&self) -> Audit {
@@ -143,7 +143,7 @@ impl<'a> Part<'a> {
         let draft = self.folder.join(ARRIVING).join(format!("{}-{upload}", time.0));
         let is_last = bytes.len() < PART_BYTES;
         if offset > 0 || !is_last {
-            let mut open = if offset == 0 { self.shelf.begin(&draft)? } else { own::append(&draft)? };
+            let mut open = if offset == 0 { self.shelf.begin(&draft)? } else { fs::append(&draft)? };
             let is_next = open.metadata()?.len() == offset;
             let written = if is_next { open.write_all(&bytes) } else { Err(error("a part is missing")) };
             // What a full disk has taken would only be in the way.
@@ -153,7 +153,7 @@ impl<'a> Part<'a> {
             return Ok(());
         }
         let _turn = self.turn();
-        let bytes = if offset == 0 { Ok(bytes) } else { own::read(&draft) };
+        let bytes = if offset == 0 { Ok(bytes) } else { fs::read(&draft) };
         _ = fs::remove_file(draft);
         self.put(&DataFile::check(id, bytes?.into()).map_err(error)?)
     }

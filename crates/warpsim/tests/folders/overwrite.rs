@@ -117,7 +117,10 @@ fn a_launch_is_refused_if_a_users_file_has_the_name_of_a_launchers() {
 
 #[test]
 fn a_search_on_several_machines_leaves_the_users_files_there() {
-    let (desk, own) = (Desk::new(), ["out/dealt/0/measurements/data.csv", "out/dealt/0/probe"]);
+    let (desk, own) = (
+        Desk::new(),
+        ["out/dealt/host-127.0.0.1.0/measurements/data.csv", "out/dealt/host-127.0.0.1.0/probe"],
+    );
     desk.write("hosts.txt", "127.0.0.1\n");
     own.iter().for_each(|name| desk.write(name, WORK));
     desk.call("saturate design.toml --messages 16 --workers 1 --out out --hosts hosts.txt --launch env")

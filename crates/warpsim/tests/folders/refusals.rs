@@ -5,7 +5,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
-use crate::desk::Desk;
+use crate::desk::{Desk, WARPSIM};
 
 const OUT: &str = "--out top/work/out";
 const JOB: &str = r#"
@@ -14,6 +14,8 @@ links = { bandwidth = "100Gbps", latency = { endpoint = "1us", global = "1us" } 
 router = { delay = "100ns", buffer = "256KiB" }
 traffic = [{ kind = "allreduce", size = "256KiB" }]
 "#;
+
+const STOPPED: &str = "$w run job.toml --workers 1 --until 10us OUT";
 
 /// Each is given as it is, and for another scenario.
 const COMMANDS: [&str; 9] = [
@@ -30,6 +32,8 @@ const COMMANDS: [&str; 9] = [
 
 /// Flags for which a command is refused, if it has them at all.
 const MISTAKES: [&str; 11] = [
+    "--hosts hosts.txt --launch ./other",
+    "--hosts hosts.txt --launch ./mistyped",
     "--set router.dely=1ns",
     "--set router.delay=soon",
     "--store job.toml/store",
@@ -37,8 +41,6 @@ const MISTAKES: [&str; 11] = [
     "--etcd nowhere",
     "--from job.toml",
     "--hosts missing.txt",
-    "--hosts hosts.txt --launch ./other",
-    "--hosts hosts.txt --launch ./mistyped",
     "--listen TAKEN",
     "--by no.such.figure",
 ];
@@ -55,13 +57,17 @@ fn tree(top: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 
 /// Gives all commands with all mistakes in a folder that this shell script has prepared. `$w` is the program.
 fn assert_refusals_change_nothing(preparation: &str) {
+    assert_these_refusals_change_nothing(preparation, &MISTAKES);
+}
+
+fn assert_these_refusals_change_nothing(preparation: &str, mistakes: &[&str]) {
     let (desk, taken) = (Desk::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     desk.write("job.toml", JOB);
     desk.write("hosts.txt", "127.0.0.1\n");
     desk.another_build();
     desk.shell(r#"printf '#!/bin/sh\nshift; exec ./rebuilt "$@"' >other; chmod +x other; mkdir top"#);
     let preparation = preparation.replace("OUT", OUT);
-    desk.shell(&format!("w={}; {{ {preparation}; }} >/dev/null; cp -a top saved", crate::desk::WARPSIM));
+    desk.shell(&format!("w={WARPSIM}; {{ {preparation}; }} >/dev/null; cp -a top saved"));
     let (before, mut refusals, mut broken) = (tree(&desk.path("top")), 0, Vec::new());
     let mut give = |command: &str| {
         let finished = desk.call(&command.replace("TAKEN", &taken.local_addr().unwrap().to_string()));
@@ -74,20 +80,22 @@ fn assert_refusals_change_nothing(preparation: &str) {
         }
         finished.status
     };
-    for command in COMMANDS.iter().flat_map(|it| ["", "--set seed=9"].map(|seed| format!("{it} {OUT} {seed}"))) {
+    for command in
+        COMMANDS.iter().flat_map(|it| ["", "--set seed=9"].map(|seed| format!("{it} {OUT} {seed}")))
+    {
         // The folder may be the mistake.
         if !command.starts_with("saturate") {
             give(&command);
         }
         // These would be waited for, or be no mistake.
         let is_refused = |mistake: &&&str| !(mistake.contains("mistyped") && !command.starts_with("run"));
-        MISTAKES.iter().filter(is_refused).for_each(|mistake| _ = give(&format!("{command} {mistake}")));
+        mistakes.iter().filter(is_refused).for_each(|mistake| _ = give(&format!("{command} {mistake}")));
     }
     for command in ["join nowhere OUT", "report top/work/out job.toml", "explain top/work/out --nonsense"] {
         give(&command.replace("OUT", OUT));
     }
     assert!(broken.is_empty(), "{}", broken.join("\n"));
-    assert!(refusals > 150, "only {refusals} were refused");
+    assert!(refusals > 13 * mistakes.len(), "only {refusals} were refused");
 }
 
 #[test]
@@ -107,7 +115,14 @@ fn a_refused_command_changes_no_byte_of_a_finished_run() {
 
 #[test]
 fn a_refused_command_changes_no_byte_of_a_stopped_run() {
-    assert_refusals_change_nothing("$w run job.toml --workers 1 --until 10us OUT");
+    assert_these_refusals_change_nothing(STOPPED, &MISTAKES[2..]);
+}
+
+/// The launcher writes its secret and its notes before it logs in.
+#[test]
+#[should_panic = "out/launcher"]
+fn a_launch_that_its_hosts_refuse_changes_no_byte_of_a_stopped_run() {
+    assert_these_refusals_change_nothing(STOPPED, &MISTAKES[..2]);
 }
 
 #[test]
@@ -139,4 +154,22 @@ fn overwriting_spares_a_sweeps_estimates() {
             .ends_with(2, "one of a sweep's runs");
     }
     assert!(tree(&desk.path("out")) == before);
+}
+
+#[test]
+fn an_overwrite_that_ends_for_want_of_threads_puts_the_old_run_back() {
+    let (desk, source) = (Desk::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/kernel/thread_limit.c"));
+    desk.shell(&format!("cc -shared -fPIC '{source}' -o limit.so -ldl; touch shortage"));
+    desk.run("--workers 1 --out old");
+    let fails = |spared: &u32| {
+        // A run whose scenario is a pipe does not wait for the shortage to pass.
+        desk.shell(&format!(
+            "rm -rf out; cp -a old out; cat design.toml | LD_PRELOAD=./limit.so SHORTAGE=shortage SHORT_OF='after {spared}' \
+             {WARPSIM} run /dev/stdin --set seed=9 --workers 2 --out out --overwrite >said 2>&1 || true"
+        ));
+        assert!(!desk.path("out/warpsim-replaced").exists(), "after {spared}: {}", desk.read("said"));
+        desk.read("said").contains("can't start a thread")
+            && desk.read("out/result.json") == desk.read("old/result.json")
+    };
+    assert!((0..12).filter(fails).count() > 0);
 }

@@ -45,7 +45,7 @@ pub fn command(workdir: &Workdir, words: &str) -> Command {
     command
 }
 
-fn on_hosts(workdir: &Workdir, verb: &str, flags: &str) -> Command {
+pub fn on_hosts(workdir: &Workdir, verb: &str, flags: &str) -> Command {
     let hosts = workdir.read("hosts").lines().count();
     let mut command =
         command(workdir, &format!("{verb} design.toml --json --out out --hosts hosts --workers {hosts}"));
@@ -53,16 +53,16 @@ fn on_hosts(workdir: &Workdir, verb: &str, flags: &str) -> Command {
     command
 }
 
-fn start(workdir: &Workdir, verb: &str, flags: &str) -> Session {
+pub fn start(workdir: &Workdir, verb: &str, flags: &str) -> Session {
     Session::start(on_hosts(workdir, verb, flags))
 }
 
-fn pause_file(workdir: &Workdir) -> String {
+pub fn pause_file(workdir: &Workdir) -> String {
     workdir.hold_back();
     format!("-- --pause-file {}", workdir.path("pause_file").display())
 }
 
-fn signal_host(workdir: &Workdir, host: usize, signal: Signal) {
+pub fn signal_host(workdir: &Workdir, host: usize, signal: Signal) {
     let pid = workdir.read(&format!("pid-{host}")).trim().parse().unwrap();
     kill_process_group(Pid::from_raw(pid).unwrap(), signal).unwrap();
 }
@@ -181,8 +181,8 @@ fn a_killed_sweep_keeps_its_finished_runs() {
 #[test]
 fn a_sweep_waits_for_a_host_on_which_an_earlier_sweep_is_still_stopping() {
     let workdir = workdir(1);
-    fs::create_dir_all(workdir.path("out/dealt/0")).unwrap();
-    let earlier = warpsim_cluster::lock(&workdir.path("out/dealt/0"), true).unwrap();
+    fs::create_dir_all(workdir.path("out/dealt/host-node0.0")).unwrap();
+    let earlier = warpsim_cluster::lock(&workdir.path("out/dealt/host-node0.0"), true).unwrap();
     let mut command = on_hosts(&workdir, "sweep", "--seeds 2");
     command.stderr(Stdio::piped());
     let mut sweep = Session::start(command);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
@@ -13,22 +14,22 @@ use crate::session::{Session, WARPSIM, Workdir, eventually, of_type};
 const SECRET: &str = "q3Zr8LxT0bVw5KpN2mYdHg";
 const JOB: &str = r#"kind = "allreduce", size = "64KiB""#;
 /// Runs are held back here, in picoseconds.
-const PAUSE: u64 = 5_000_000;
+pub const PAUSE: u64 = 5_000_000;
 
-fn command(workdir: &Workdir, words: &str) -> Command {
+pub fn command(workdir: &Workdir, words: &str) -> Command {
     let mut command = crate::hosts::command(workdir, words);
     command.env("WARPSIM_SECRET", SECRET).process_group(0);
     command
 }
 
-fn shell(workdir: &Workdir, line: &str) -> Command {
+pub fn shell(workdir: &Workdir, line: &str) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-c", line]).current_dir(workdir.path("")).env("WARPSIM_SECRET", SECRET);
     shell
 }
 
 /// The sweep, and its address.
-fn listen(workdir: &Workdir, address: &str, flags: &str) -> (Session, String) {
+pub fn listen(workdir: &Workdir, address: &str, flags: &str) -> (Session, String) {
     let mut sweep = Session::start(command(
         workdir,
         &format!("sweep design.toml --json --out out --listen {address} {flags}"),
@@ -38,7 +39,7 @@ fn listen(workdir: &Workdir, address: &str, flags: &str) -> (Session, String) {
 }
 
 /// It has one worker, and starts in another folder, so it can't read the scenario's files.
-fn machine(workdir: &Workdir, address: &str, name: &str, pause_file: &str) -> Command {
+pub fn machine(workdir: &Workdir, address: &str, name: &str, pause_file: &str) -> Command {
     let [folder, pause_file] = [name, pause_file].map(|name| workdir.path(name).display().to_string());
     let mut command =
         command(workdir, &format!("join {address} --workers 1 --out {folder} --pause-file {pause_file}"));
@@ -46,26 +47,37 @@ fn machine(workdir: &Workdir, address: &str, name: &str, pause_file: &str) -> Co
     command
 }
 
-fn join(workdir: &Workdir, address: &str, name: &str) -> Session {
+pub fn join(workdir: &Workdir, address: &str, name: &str) -> Session {
     Session::start(machine(workdir, address, name, "pause_file"))
 }
 
-fn signal(machine: &Session, signal: Signal) {
+pub fn signal(machine: &Session, signal: Signal) {
     kill_process_group(Pid::from_child(&machine.child), signal).unwrap();
 }
 
 /// The files of this name in the subfolders of a folder.
-fn files_in(workdir: &Workdir, folder: &str, name: &str) -> Vec<Vec<u8>> {
+pub fn files_in(workdir: &Workdir, folder: &str, name: &str) -> Vec<Vec<u8>> {
     let runs = fs::read_dir(workdir.path(folder)).into_iter().flatten().flatten();
     runs.filter_map(|run| fs::read(run.path().join(name)).ok()).collect()
 }
 
-fn committed(line: &Value) -> u64 {
+/// The files in one part of the copies on a shelf.
+pub fn shelved(workdir: &Workdir, shelf: &str, part: &str) -> Vec<PathBuf> {
+    let runs = fs::read_dir(workdir.path(shelf)).into_iter().flatten().flatten();
+    let files = runs.flat_map(|run| fs::read_dir(run.path().join(part)).into_iter().flatten().flatten());
+    // Others are being written.
+    let is_whole = |file: &fs::DirEntry| {
+        file.file_name().to_string_lossy().chars().all(|it| it == '-' || it.is_ascii_digit())
+    };
+    files.filter(is_whole).map(|file| file.path()).collect()
+}
+
+pub fn committed(line: &Value) -> u64 {
     line["running"][0]["committed_ps"].as_u64().unwrap_or(0)
 }
 
 /// Has the only run go on on a new machine, which holds it back at the very start, and checks that it is further on than that.
-fn assert_goes_on_elsewhere(workdir: &Workdir, mut sweep: Session) {
+pub fn assert_goes_on_elsewhere(workdir: &Workdir, mut sweep: Session) {
     sweep.wait_for(|line| line["type"] == "run_started");
     assert!(committed(&sweep.wait_for(|line| committed(line) > 0)) >= PAUSE, "it began again");
     fs::remove_file(workdir.path("at_the_start")).unwrap();
@@ -74,17 +86,17 @@ fn assert_goes_on_elsewhere(workdir: &Workdir, mut sweep: Session) {
     assert!(!workdir.path("out/dealt").exists());
 }
 
-fn join_held_at_the_start(workdir: &Workdir, address: &str, name: &str) -> Session {
+pub fn join_held_at_the_start(workdir: &Workdir, address: &str, name: &str) -> Session {
     fs::write(workdir.path("at_the_start"), "1ns").unwrap();
     Session::start(machine(workdir, address, name, "at_the_start"))
 }
 
 /// Waits until a shelf has the checkpoint at the pause. The run has then made a later one, and another copy.
-fn await_copy(workdir: &Workdir, sweep: &mut Session, shelf: &str) {
+pub fn await_copy(workdir: &Workdir, sweep: &mut Session, shelf: &str) {
     sweep.wait_for(|line| committed(line) >= PAUSE);
     for _ in 0..2 {
-        let before = files_in(workdir, shelf, "contents");
-        eventually(|| files_in(workdir, shelf, "contents").iter().any(|copy| !before.contains(copy)));
+        let before = shelved(workdir, shelf, "commits");
+        eventually(|| shelved(workdir, shelf, "commits").iter().any(|copy| !before.contains(copy)));
     }
 }
 
@@ -136,10 +148,9 @@ fn rows_that_a_power_cut_has_taken_from_the_sweeps_copy_are_sent_again() {
     let first = join(&workdir, &address, "a");
     await_copy(&workdir, &mut sweep, "out/dealt/shelf");
     drop(sweep);
-    // Nothing here is synced. A file system may keep the names, and the bytes only of a file that has replaced another.
-    let copy = fs::read_dir(workdir.path("out/dealt/shelf")).unwrap().next().unwrap().unwrap().path();
-    let files = fs::read_dir(copy).unwrap().map(|file| file.unwrap().path());
-    files.filter(|file| !file.ends_with("contents")).for_each(|file| fs::write(file, "").unwrap());
+    let files = ["rows", "checkpoints"].map(|part| shelved(&workdir, "out/dealt/shelf", part));
+    assert!(files.iter().all(|files| !files.is_empty()));
+    files.concat().iter().for_each(|file| fs::write(file, "").unwrap());
     let (mut sweep, _) = listen(&workdir, &address, flags);
     await_copy(&workdir, &mut sweep, "out/dealt/shelf");
     signal(&first, Signal::KILL);
@@ -220,7 +231,7 @@ fn a_sweep_that_is_started_again_copies_the_checkpoints_of_the_runs_under_way_at
     sweep.wait_for(|_| {
         lines += 1;
         assert!(lines < 80, "no copy was made");
-        !files_in(&workdir, "out/dealt/shelf", "contents").is_empty()
+        !shelved(&workdir, "out/dealt/shelf", "commits").is_empty()
     });
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use miette::miette;
 
 use super::board::Board;
-use super::member::Member;
+use super::member::{Link, Member};
 use super::settings::LONGEST_OUTAGE;
 use super::task::Failures;
 use crate::child::Setback;
@@ -20,8 +20,10 @@ const SOUND_HOSTS_TRIED: usize = 3;
 /// Or on this many, if every machine has just failed a run.
 const SUSPECTS_TRIED: usize = 10;
 /// A run may be what kills its machines, as by its memory. Once it has lost the first of these numbers of them with no new
-/// checkpoint, it gets a machine to itself, and with the second it has failed.
+/// checkpoint, it gets a steady machine to itself, and with the second it has failed.
 const LOSSES: [u32; 2] = [3, 10];
+/// A machine is steady if it has answered for this long, or since before those losses.
+const STEADY: Duration = Duration::from_secs(30);
 
 impl Board {
     /// Whether a machine on which a run has not failed passes a `test`.
@@ -37,21 +39,34 @@ impl Board {
                 .any_untried(failures, |it| it.link.is_some() || !it.has_another_build && is_recent(it.heard))
     }
 
-    /// Whether a run has failed on all machines that take runs now, and waits for another. Other runs may go before it.
+    /// Whether a run has failed on all machines that take runs now, and waits for another, or waits for its copy. Other runs may go before it.
     pub fn awaits_a_host(&self, run: &RunName) -> bool {
-        self.failures.get(run).is_some_and(|failures| {
-            !self.any_untried(failures, |it| it.link.is_some() && !it.is_resting(self.now))
-                && self.has_untried(failures)
-        })
+        self.awaits_a_keeper(run)
+            || self.failures.get(run).is_some_and(|failures| {
+                !self.any_untried(failures, |it| it.link.is_some() && !it.is_resting(self.now))
+                    && self.has_untried(failures)
+            })
     }
 
     pub fn is_under_suspicion(&self, run: &RunName) -> bool {
         self.losses.get(run).is_some_and(|losses| losses.count >= LOSSES[0])
     }
 
+    /// Whether a run that is under suspicion must keep off a machine, since that may be what keeps failing.
+    pub fn is_too_unsteady(&self, link: &Link, run: &RunName) -> bool {
+        let Some(losses) = self.losses.get(run).filter(|_| self.is_under_suspicion(run)) else {
+            return false;
+        };
+        let is_steady = |link: &Link| link.since < losses.since || self.now - link.since > STEADY;
+        !is_steady(link) && self.links().any(|(_, other)| is_steady(other) && !other.is_leaving)
+    }
+
     /// For a run whose last attempt was lost with its machine.
     pub fn judge_loss(&mut self, run: &RunName) -> Setback {
         let losses = self.losses.entry(run.clone()).or_default();
+        if losses.count == 0 {
+            losses.since = self.now;
+        }
         losses.count += 1;
         match losses.count {
             count if count >= LOSSES[1] => Setback::Failed(format!(

@@ -43,6 +43,8 @@ pub(super) struct Board {
     ever_found: HashSet<RunName>,
     /// Which shelves have a copy of each run's checkpoint, the latest first.
     pub copies: HashMap<RunName, Vec<(Time, Keeper)>>,
+    /// The machine that has been asked to send the study its copy of a run, until it has reported.
+    pub called_in: HashMap<RunName, usize>,
     pub failures: HashMap<RunName, Failures>,
     pub losses: HashMap<RunName, Losses>,
     /// Those of a search that are going on.
@@ -103,6 +105,7 @@ impl Board {
         for (run, offers) in Vec::from_iter(self.offers.extract_if(|_, offers| now - offers[0].1 > OFFER)) {
             offers.into_iter().for_each(|(host, _)| self.vacate(host, &run));
         }
+        self.catch_up();
         self.order_copies();
         self.judge_races();
     }
@@ -116,13 +119,15 @@ impl Board {
         let (member, shelf) = (&mut self.members[host], link.shelf.clone());
         (member.link, member.heard) = (Some(link), self.now);
         member.note_answer();
+        let is_its = |copy: &(Time, Keeper)| matches!(copy.1, Keeper::Machine(keeper, ..) if keeper == host);
+        self.copies.values_mut().for_each(|copies| copies.retain(|copy| !is_its(copy)));
         for (run, time) in hello.copies {
             shelf.iter().for_each(|shelf| self.note_copy(&run, time, shelf));
         }
         for run in over {
             self.members[host].link.iter_mut().for_each(|link| _ = link.folders.remove(run));
             self.members[host].send(&Order::Discard(run.clone()));
-            self.copies.remove(run);
+            self.forget_copies(run, Time::MAX);
         }
         for (run, resources) in hello.under_way.into_iter().filter(|(run, _)| !over.contains(run)) {
             let has_room = |task: &Task| task.work.is_some() && task.may_be_challenged();
@@ -155,6 +160,7 @@ impl Board {
             offers.retain(|offer| offer.0 != host);
             !offers.is_empty()
         });
+        self.called_in.retain(|_, keeper| *keeper != host);
         self.sources.forget(host);
     }
 
@@ -197,7 +203,8 @@ impl Board {
         };
         let offer = |(host, link): (usize, &Link)| {
             let (member, resources) = (&self.members[host], link.fit(demand, share)?);
-            if is_within_any && !link.can_hold(demand) || has_company(link) {
+            if is_within_any && !link.can_hold(demand) || has_company(link) || self.is_too_unsteady(link, run)
+            {
                 return None;
             }
             let merit = (link.folders.contains(run), !member.is_suspect(), link.free_cores());
@@ -268,13 +275,13 @@ impl Board {
     }
 
     fn send_last_attempt(&mut self, run: &RunName) {
-        let Some(task) = self.tasks.get(run) else { return };
-        let (Some(work), Some(&Attempt { number, host, resources, .. })) = (&task.work, task.attempts.last())
-        else {
-            return;
-        };
+        let copies = self.copies_of(run);
+        let Some(Task { work: Some(work), attempts, .. }) = self.tasks.get_mut(run) else { return };
+        let Some(last) = attempts.last_mut() else { return };
+        let Attempt { number, host, resources, .. } = *last;
+        last.given = copies.clone();
         let (ticket, assignment) = (Ticket { run: run.clone(), number }, work.assignment.clone().into());
-        self.members[host].send(&Order::Start { ticket, assignment, resources, copies: self.copies_of(run) });
+        self.members[host].send(&Order::Start { ticket, assignment, resources, copies });
         self.members[host].link.iter_mut().for_each(|link| _ = link.folders.insert(run.clone()));
     }
 
@@ -300,7 +307,7 @@ impl Board {
         if self.task_of(host, ticket).is_some() {
             let losses = self.losses.entry(ticket.run.clone()).or_default();
             if progress.committed > losses.furthest {
-                *losses = Losses { furthest: progress.committed, count: 0 };
+                *losses = Losses { furthest: progress.committed, ..Losses::default() };
             }
         }
     }

@@ -11,6 +11,7 @@ use warpsim_model::Time;
 
 use super::board::Board;
 use super::member::Link;
+use super::settings::WAIT_NOTICE;
 use super::task::Task;
 use crate::remote::protocol::{Keeper, Order, RunName, Ticket};
 
@@ -20,6 +21,8 @@ pub(super) const OLDEST_COPY: Duration = Duration::from_secs(40);
 /// The pause after a copy that has reached no shelf.
 const RETRY: Duration = Duration::from_secs(5);
 const KEEPERS: usize = 2;
+/// A run waits this long for a machine that has been lost with its latest copy. Other runs go first.
+const KEEPERS_RETURN: Duration = Duration::from_secs(60);
 
 impl Board {
     /// Those that can be reached, the latest first.
@@ -67,7 +70,14 @@ impl Board {
             keepers.iter().filter(|it| !matches!(it, Keeper::Machine(host, ..) if *host >= listed)),
         );
         keepers.iter().for_each(|keeper| self.note_copy(&ticket.run, time, keeper));
-        let Some(Task { copying, .. }) = self.task_of(host, ticket) else { return };
+        if ticket.number == Ticket::OF_A_KEEPER && self.called_in.get(&ticket.run) == Some(&host) {
+            self.called_in.remove(&ticket.run);
+        }
+        let Some(Task { copying, attempts, .. }) = self.task_of(host, ticket) else { return };
+        for attempt in attempts.iter_mut().filter(|it| it.host == host && !keepers.is_empty()) {
+            // Its own report of that time may be yet to come. A later copy than its own is another attempt's.
+            attempt.progress.time = attempt.progress.time.max(if bytes > 0 { time } else { Time::ZERO });
+        }
         let taken_at = copying.under_way.take().map(|(_, taken_at)| taken_at);
         if keepers.is_empty() {
             copying.not_before = now + RETRY;
@@ -108,6 +118,56 @@ impl Board {
                 .entry(ticket.run.clone())
                 .and_modify(|task| task.copying.under_way = Some((host, taken_at)));
             self.members[host].send(&Order::Copy(ticket, keepers));
+        }
+    }
+
+    /// Whether a run's latest copy is only on machines that have just been lost.
+    pub fn awaits_a_keeper(&self, run: &RunName) -> bool {
+        let at_hand = self.copies_of(run).first().map_or(Time::ZERO, |copy| copy.0);
+        self.copies.get(run).into_iter().flatten().any(|(time, keeper)| {
+            let Keeper::Machine(host, ..) = keeper else { return false };
+            let member = &self.members[*host];
+            *time > at_hand && member.link.is_none() && self.now - member.heard < KEEPERS_RETURN
+        })
+    }
+
+    /// Whether no machine that answers has the run, so that a keeper's copy may be all that is left of it.
+    pub fn may_be_stranded(&self, run: &RunName) -> bool {
+        let mut attempts = self.tasks.get(run).into_iter().flat_map(|task| &task.attempts);
+        attempts.all(|attempt| self.now - self.members[attempt.host].heard > WAIT_NOTICE)
+    }
+
+    /// Has a machine send the study a run's latest copy, unless the study has that.
+    pub fn call_in(&mut self, run: &RunName) {
+        let copies = self.copies_of(run);
+        if let Some((time, Keeper::Machine(host, ..))) = copies.first()
+            && !copies.contains(&(*time, Keeper::Study))
+        {
+            self.called_in.insert(run.clone(), *host);
+            self.members[*host].send(&Order::Return(run.clone()));
+        }
+    }
+
+    /// No run goes on from before a copy that is at hand. If that has only turned up since, the run starts again from it. If
+    /// its machine could not fetch it, it is first called in.
+    pub fn catch_up(&mut self) {
+        let is_behind = |(run, task): (&RunName, &Task)| {
+            let [only] = &task.attempts[..] else { return None };
+            let (time, is_free) =
+                (only.progress.time, task.copying.under_way.is_none() && !task.is_preempted);
+            let ahead = Vec::from_iter(self.copies_of(run).into_iter().filter(|copy| copy.0 > time));
+            (is_free && time > Time::ZERO && !only.is_arriving && !ahead.is_empty())
+                .then(|| (run.clone(), ahead.iter().any(|copy| !only.given.contains(copy))))
+        };
+        for (run, is_news) in Vec::from_iter(self.tasks.iter().filter_map(is_behind)) {
+            let only = &mut self.tasks.get_mut(&run).expect("it was just found").attempts[0];
+            let (host, resources) = (only.host, only.resources);
+            if is_news {
+                self.abandon(&run, |_| true);
+                self.add_attempt(&run, host, resources);
+            } else if !std::mem::replace(&mut only.has_called_in, true) {
+                self.call_in(&run);
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use super::settings::WAIT_NOTICE;
 use crate::launch::{Fleet, KeptCommand, MARK, Process};
 use crate::remote::machine::BY_LOGIN;
 use crate::remote::wire::{Way, Wire, frame_in};
-use crate::remote::{DEALT, lock, protocol};
+use crate::remote::{DEALT, OF_A_HOST, lock, protocol};
 
 /// So many bytes of what a command says are kept, for the notice of its failure.
 const MOST_WORDS: usize = 1000;
@@ -117,7 +117,10 @@ impl Logins {
             Ok(process) => {
                 let wire = login.wire.insert(Wire::new(Way::Login(process.input())));
                 let session = Session::new(office.clone(), wire.clone(), Origin::Listed(host));
-                let folder = self.out.join(DEALT).join(host.to_string()).into();
+                let name = &office.listed[host];
+                let nth = office.listed[..host].iter().filter(|other| *other == name).count();
+                let name = format!("{OF_A_HOST}{name}.{nth}").replace('/', "_");
+                let folder = self.out.join(DEALT).join(name).into();
                 wire.send(&protocol::Login { folder, secret: self.secret.clone() });
                 _ = give.send(session);
                 login.command.begin(process);

@@ -40,6 +40,8 @@ pub(super) struct Member {
 pub(super) struct Link {
     pub wire: Arc<Wire>,
     pub scheduler: Scheduler,
+    /// When it began.
+    pub since: Duration,
     /// The runs that take its cores: those that it was dealt, and those that it has gone on with by itself.
     pub runs: HashMap<RunName, Resources>,
     /// The runs that have a folder there.

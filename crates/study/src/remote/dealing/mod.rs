@@ -23,6 +23,8 @@ mod session;
 mod settings;
 mod sources;
 mod task;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::ffi::OsString;
@@ -74,6 +76,7 @@ pub(crate) struct Dealer {
     pub is_over: bool,
     /// The thread that keeps the board's time ends when this is dropped.
     tending: Option<(mpsc::Sender<()>, thread::JoinHandle<Option<Logins>>)>,
+    signals: StopSignals,
     began: Instant,
     challenged_at: Mutex<Instant>,
 }
@@ -147,7 +150,14 @@ impl Dealer {
         {
             thread::sleep(TICK);
         }
-        let dealer = Self { office, is_over: false, tending, began, challenged_at: began.into() };
+        let dealer = Self {
+            office,
+            is_over: false,
+            tending,
+            signals: signals.clone(),
+            began,
+            challenged_at: began.into(),
+        };
         dealer.require_build().map(|()| dealer)
     }
 
@@ -209,8 +219,8 @@ impl Dealer {
     pub fn awaits_a_host(&self, point: &Point, may_have_it: bool) -> bool {
         let (board, name) = (self.board(), RunName::of_point(point));
         let is_unclaimed = || !board.has_been_found(&name);
-        may_have_it && board.settings.is_listening && board.now < HOMECOMING && is_unclaimed()
-            || board.awaits_a_host(&name)
+        let may_come = || board.settings.is_listening || board.members.iter().any(|it| !it.has_ever_answered);
+        may_have_it && board.now < HOMECOMING && may_come() && is_unclaimed() || board.awaits_a_host(&name)
     }
 
     /// Finds room for a run, which is one of so many that are `waiting`.
@@ -287,6 +297,19 @@ fn announce(address: SocketAddr, json: bool) {
 
 impl Drop for Dealer {
     fn drop(&mut self) {
+        // The next command may have other machines.
+        let copied = Vec::from_iter(self.board().copies.keys().cloned());
+        copied
+            .iter()
+            .filter(|run| run.is_open_in(&self.office.out))
+            .for_each(|run| self.board().call_in(run));
+        let began = Instant::now();
+        while !self.board().called_in.is_empty()
+            && began.elapsed() < LONGEST_OUTAGE
+            && !self.signals.is_urgent()
+        {
+            thread::sleep(TICK);
+        }
         let logins = self.tending.take().and_then(|(guard, thread)| {
             drop(guard);
             thread.join().ok()?

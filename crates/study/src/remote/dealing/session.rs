@@ -15,7 +15,7 @@ use warpsim_transport::Line;
 
 use super::member::{Link, Member, Site};
 use super::office::Office;
-use super::settings::{Limits, WAIT_NOTICE};
+use super::settings::Limits;
 use crate::claim::Claim;
 use crate::console::warn;
 use crate::directory::{self, ESTIMATE, LOG_HEADING, PARTIAL};
@@ -159,6 +159,7 @@ impl Session {
         let link = Link {
             wire: self.wire.clone(),
             scheduler: Scheduler { all, workers_per_run, tasks: 1 },
+            since: board.now,
             runs: HashMap::new(),
             folders: Default::default(),
             shelf: shelf.map(|address| Keeper::Machine(host, address, hello.id)),
@@ -242,13 +243,16 @@ impl Session {
         }
     }
 
-    /// Whether the study's shelf serves a ticket: one that still counts, or a keeper's if no machine that answers has the run.
+    /// Whether the study's shelf serves a ticket: one that still counts, or a keeper's if the study wants its copy.
     fn takes_copies(&self, host: usize, ticket: &Ticket) -> bool {
-        let is_own = ticket.number == Ticket::OF_A_KEEPER && ticket.run.is_open_in(&self.office.out);
-        let mut board = lock(&self.office.board);
-        let mut attempts = board.tasks.get(&ticket.run).into_iter().flat_map(|task| &task.attempts);
-        is_own && attempts.all(|it| board.now - board.members[it.host].heard > WAIT_NOTICE)
-            || board.task_of(host, ticket).is_some()
+        match ticket.number {
+            Ticket::OF_A_KEEPER => {
+                let is_open = ticket.run.is_open_in(&self.office.out);
+                let board = lock(&self.office.board);
+                board.called_in.contains_key(&ticket.run) || is_open && board.may_be_stranded(&ticket.run)
+            }
+            _ => lock(&self.office.board).task_of(host, ticket).is_some(),
+        }
     }
 
     /// The run's folder in the study's, if the ticket still counts. An attempt wins a race only once its files are there.

@@ -10,7 +10,7 @@ use warpsim_runtime::Job;
 
 use crate::child::ChildProgress;
 use crate::point::Demand;
-use crate::remote::protocol::{Assignment, Ending};
+use crate::remote::protocol::{Assignment, Ending, Keeper};
 use crate::scheduler::Resources;
 
 pub(super) struct Task {
@@ -50,6 +50,9 @@ pub(super) struct Attempt {
     pub committed_at: Duration,
     /// Whether its files are on their way.
     pub is_arriving: bool,
+    /// The copies that it was given to start from, and whether a keeper has since been asked for one that it did not get.
+    pub given: Vec<(Time, Keeper)>,
+    pub has_called_in: bool,
 }
 
 /// How its races have gone.
@@ -73,8 +76,9 @@ pub(super) struct Failures {
 pub(super) struct Losses {
     /// The latest checkpoint that any attempt has reported.
     pub furthest: Time,
-    /// How many machines it has lost since.
+    /// How many machines it has lost since, and when the first.
     pub count: u32,
+    pub since: Duration,
 }
 
 /// How far the copying of its checkpoints has got.
@@ -117,16 +121,18 @@ impl Task {
 
 impl Attempt {
     pub fn new(number: u64, host: usize, resources: Resources, now: Duration) -> Self {
-        let progress = ChildProgress::default();
+        let (progress, began, is_arriving, given, has_called_in) = Default::default();
         Self {
             number,
             host,
             resources,
             dealt_at: now,
             progress,
-            began: None,
+            began,
             committed_at: now,
-            is_arriving: false,
+            is_arriving,
+            given,
+            has_called_in,
         }
     }
 
@@ -137,7 +143,9 @@ impl Attempt {
         if progress.share > 0.0 {
             self.began.get_or_insert((now, progress.share));
         }
+        let time = self.progress.time.max(progress.time);
         self.progress = progress;
+        self.progress.time = time;
     }
 
     /// The seconds that it will yet take at its pace so far. If that is not known, it is as many as it has taken.

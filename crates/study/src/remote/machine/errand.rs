@@ -83,7 +83,11 @@ impl Errand {
         (assignment, resources): (Assignment, Resources),
         copies: Vec<(Time, Keeper)>,
     ) -> Option<Self> {
-        former.iter().filter(|_| !is_leaving).for_each(|former| former.tell(Message::Abandon));
+        // One whose link lasts would wait for answers that now go to this one.
+        former
+            .iter()
+            .filter(|it| !is_leaving || it.progress().is_some())
+            .for_each(|former| former.tell(Message::Abandon));
         Self::with_work(shop, former, post, move |work| {
             work.put_off.extend(is_leaving.then_some(Message::Preempt));
             work.make(assignment, resources, &copies)
@@ -244,7 +248,7 @@ impl Work {
     fn catch_up(&mut self, job: &Job, copies: &[(Time, Keeper)]) {
         let (run, folder, shelf) = (self.post().ticket.run, self.folder.clone(), self.shop.shelf.clone());
         let (mut own, mut near) = (RunFolder::to_start_from(&folder, job), shelf.part(&run));
-        if copies.is_empty() && !near.exists() || Publication::is_in(&folder) {
+        if copies.is_empty() && !near.is_begun() || Publication::is_in(&folder) {
             return;
         }
         let mut reached = copy(&mut near, &mut own).map_or(Time::ZERO, |(time, _)| time);

@@ -1,11 +1,11 @@
 //! The files that a scenario names, each fetched once for all of a machine's runs.
 
 use std::collections::hash_map::Entry;
-use std::fs;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use warpsim_files::{self as fs, Look};
 use warpsim_runtime::Job;
 use warpsim_store::{held, own, sync_and_close};
 
@@ -41,7 +41,7 @@ impl Work {
             let key = *assignment.large_files.get(name).ok_or(io::ErrorKind::NotFound)?;
             let known = lock(&shop.large_files).get(&key).cloned();
             let is_sound = |file: &PathBuf| {
-                file.is_file()
+                fs::outside::is_file(file)
                     && job.files.get(name).is_none_or(|hash| is_stored_as(file, hash, true).unwrap_or(false))
             };
             let file = match known
@@ -78,7 +78,7 @@ impl Work {
         let mut outcome = Ok(());
         if is_damaged {
             outcome = self.visit(&Keeper::Study, get);
-        } else if !file.exists() {
+        } else if !file.is_present() {
             outcome = self.await_source(key).and_then(|source| match self.visit(&source, get) {
                 Err(_) if source != Keeper::Study => self.visit(&Keeper::Study, get),
                 outcome => outcome,

@@ -28,6 +28,7 @@ use errand::{Errand, Message, Post};
 use miette::miette;
 use uplink::Event;
 use warpsim_cluster::Error;
+use warpsim_files as fs;
 use warpsim_model::{Bytes, Time};
 use warpsim_run_folder::{LOCK, Lock, Made, Publication, remove_if_empty, write_atomically};
 use warpsim_store::held;
@@ -93,8 +94,6 @@ struct Machine {
     errands: BTreeMap<RunName, Errand>,
     /// The runs of which the study has yet to hear the end, with their tickets' numbers.
     owed: BTreeMap<RunName, u64>,
-    /// Whether the study has stopped, and is hung up on once the errands are over.
-    is_parting: bool,
     /// Once it is to exit, as soon as its runs have stopped and nothing is owed.
     outcome: Option<Result<(), Failure>>,
 }
@@ -115,8 +114,8 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
         cores: flags.workers.map_or_else(scheduler::cores, usize::from),
         memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
     };
-    let (study, errands, owed, is_parting, outcome) = Default::default();
-    let mut machine = Machine { shop, id, resources, port, study, errands, owed, is_parting, outcome };
+    let (study, errands, owed, outcome) = Default::default();
+    let mut machine = Machine { shop, id, resources, port, study, errands, owed, outcome };
 
     let mut last_probe = Instant::now();
     while !(signals.is_urgent()
@@ -131,9 +130,6 @@ pub fn join(flags: &JoinFlags) -> Result<(), Failure> {
             machine.leave(Ok(()));
         }
         machine.errands.retain(|_, errand| !errand.is_over());
-        if machine.errands.is_empty() && std::mem::take(&mut machine.is_parting) {
-            machine.study.iter().for_each(|study| study.close());
-        }
         if last_probe.elapsed() >= PROBE.1 {
             _ = write_atomically(&machine.shop.folder, PROBE.0, b"");
             last_probe = Instant::now();
@@ -214,7 +210,7 @@ impl Machine {
             }
             Event::Order(order) => self.obey(order),
             Event::Unlinked => {
-                (self.study, self.is_parting) = (None, false);
+                self.study = None;
                 self.errands.values().for_each(|errand| errand.tell(Message::Unlinked));
             }
             Event::GivenUp(outcome) => {
@@ -274,6 +270,7 @@ impl Machine {
             Order::Abandon(run) => _ = tell(&run, Message::Abandon),
             Order::Discard(run) => self.discard(run),
             Order::Forget(run, before) => self.shop.shelf.forget(&run, before),
+            Order::Return(run) => self.return_copy(run),
             Order::Heard(ticket) => {
                 self.owed.retain(|run, number| (run, *number) != (&ticket.run, ticket.number))
             }
@@ -283,11 +280,10 @@ impl Machine {
                 if is_over || self.shop.trusts_study {
                     self.owed.clear();
                     self.leave(Ok(()));
-                } else if self.outcome.is_none() {
+                } else {
                     self.errands.values().for_each(|errand| errand.tell(Message::Preempt));
                     console::warn("The sweep has stopped before its end, and is waited for.");
-                    self.return_copies();
-                    self.is_parting = true;
+                    study.close();
                 }
             }
         }
@@ -295,15 +291,20 @@ impl Machine {
 
     /// Offers the study the copies on the shelf, whose runs may have no other.
     fn return_copies(&mut self) {
+        self.shop.shelf.runs().into_iter().for_each(|run| self.return_copy(run));
+    }
+
+    fn return_copy(&mut self, run: RunName) {
         let Some(study) = self.study.clone() else { return };
-        for run in self.shop.shelf.runs() {
-            if !self.errands.contains_key(&run) {
-                let post = Post {
-                    study: study.clone(),
-                    ticket: Ticket { run: run.clone(), number: Ticket::OF_A_KEEPER },
-                };
-                self.errands.extend(Errand::return_copy(&self.shop, post).map(|errand| (run, errand)));
+        let ticket = Ticket { run: run.clone(), number: Ticket::OF_A_KEEPER };
+        match self.errands.get(&run).filter(|errand| !errand.is_over()) {
+            // The run itself has taken that copy, or it is on its way.
+            Some(_) => {
+                study.send(&Report::Copied { ticket, time: Time::ZERO, bytes: 0, keepers: Vec::new() })
             }
+            None => self
+                .errands
+                .extend(Errand::return_copy(&self.shop, Post { study, ticket }).map(|it| (run, it))),
         }
     }
 
@@ -332,7 +333,7 @@ impl Machine {
         let Workshop { folder, shelf, trusts_study, .. } = &*self.shop;
         shelf.tidy();
         if RunName::all_in(folder).is_empty() {
-            [PROBE.0, LOCK].iter().for_each(|name| _ = std::fs::remove_file(folder.join(name)));
+            [PROBE.0, LOCK].iter().for_each(|name| _ = fs::remove_file(folder.join(name)));
             // After a login, also the folder of all hosts. Any above those are the user's, unless this process has made them.
             held::name_of(folder).ancestors().take(1 + usize::from(*trusts_study)).for_each(remove_if_empty);
         }
