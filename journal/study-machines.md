@@ -31,7 +31,7 @@ A thousand of them every 40 s are 230 MB/s, and the network gives one machine 70
 | one other machine | Not built. If a tenth fail at once, a tenth of their runs would lose everything. |
 | **the sweep up to 10 MiB/s, and beyond that two other machines** | Small studies need no links between machines. In a large one each machine sends and takes half a megabyte a second. A machine that reaches no other falls back on the sweep. |
 
-Both kinds of keeper are the same `Shelf`. Rows that a shelf has are not sent again. The same shelves spread a scenario's files: each holder serves three machines at a time, where the sweep alone would need 48 minutes to send 200 MB to a thousand.
+Both kinds of keeper are the same `Shelf`, which [has since become a store](one-shelf.md). Rows that a shelf has are not sent again. The same shelves spread a scenario's files: each holder serves three machines at a time, where the sweep alone would need 48 minutes to send 200 MB to a thousand.
 
 A copy is renewed when the checkpoint in it is 30 to 40 s old and there is a later one. A run's own interval is a minute at most, so that bounds the loss.
 

@@ -11,4 +11,4 @@ Syncing each file would also have saved the copy that the power cut met. That wa
 
 **Test.** `rows_that_a_power_cut_has_taken_from_the_sweeps_copy_are_sent_again` in `crates/warpsim/tests/queue/joining.rs`.
 
-**Left.** A file that changes and keeps its length is found only when the copy is taken. The run then goes on from another shelf's copy, or from zero. Its result is the same.
+**Left.** A file that changed and kept its length was found only when the copy was taken. [That is fixed too](dealt-runs-lost-their-work.md).

@@ -19,7 +19,7 @@ A table is removed after the run's last look, and the run is killed after it ren
 so some instant lies between the last look and the rename, and a dead process mends nothing. But the next command took the run for finished, and the table stayed lost.
 
 For that instant the files now have second names, in a hidden folder (`cluster/src/publishing/spare_links.rs`). The next `run`, `host` or `sweep` puts back what is missing and has its receipt, and removes those names.
-So a table that is removed later stays removed, and frees its room. It costs about ten hard links for each verdict, and no sync. Without hard links it is as before: `verify` names the table, and `--sequential` makes it again.
+So a table that is removed later stays removed, and frees its room. It costs about ten hard links for each verdict, and no sync. Without hard links the draft keeps copies, so each table is written twice there (`such_files_are_put_back_where_there_are_no_hard_links_too`). A reading of the code found that the table had stayed lost on such file systems.
 The test is `files_that_are_removed_as_a_run_publishes_and_is_killed_are_put_back_by_the_next_command`. It replaced an expected failure that looked at the folder before any command had run, which no program could pass.
 The other case on record, of a folder that is replaced and claimed in that instant, was not tried again.
 

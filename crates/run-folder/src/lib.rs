@@ -44,5 +44,8 @@ pub use receipts::{
     has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_output,
 };
 pub use remade::{is_remade_past, note_removal, note_unmarked_removal};
-pub use removal::{remove_drafts, remove_files_and_locks, remove_files_of_run, remove_run, revoke_drafts};
+pub use removal::{
+    remove_all_but_checkpoints, remove_drafts, remove_files_and_locks, remove_files_of_run, remove_run,
+    revoke_drafts,
+};
 pub use turn::withdraw_partial_result_before;

@@ -81,6 +81,11 @@ pub fn remove_run(out: &Path) {
     _ = fs::remove_dir(out);
 }
 
+/// For a folder in which only warpsim writes, and which has a damaged file: its run can then go on from its checkpoints.
+pub fn remove_all_but_checkpoints(out: &Path) -> io::Result<()> {
+    fence().map(|()| remove_where(out, |name| name != HOSTS))
+}
+
 fn is_receipt(name: &str) -> bool {
     let hash = drafted_name(name).unwrap_or(name).trim_end_matches(".tables");
     hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit())

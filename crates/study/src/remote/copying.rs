@@ -56,10 +56,24 @@ pub(super) fn copy(from: &mut dyn Place, to: &mut dyn Place) -> io::Result<(Time
 /// What some stores list.
 pub(super) fn stock_of(stores: &Stores) -> io::Result<Stock> {
     let found = stores.whole_checkpoints().map_err(error)?.into_iter().rev();
-    let checkpoints = found.map(|(commit, states)| Checkpoint { commit, states }).collect();
+    let interruptions = stores.interruptions(false).map_err(error)?;
+    let checkpoints = Vec::from_iter(found.map(|(commit, states)| {
+        let is_interruption = interruptions.contains(&commit.checkpoint);
+        Checkpoint { commit, states, is_interruption }
+    }));
     let states = stores.listing().map_err(error)?.into_iter().map(FileId::Checkpoint);
     let files = states.chain(stores.pieces().map_err(error)?.into_iter().map(FileId::Piece)).collect();
     Ok(Stock { checkpoints, files })
+}
+
+pub(super) fn record_in(
+    stores: &Stores,
+    Checkpoint { commit, is_interruption, .. }: &Checkpoint,
+) -> io::Result<()> {
+    if *is_interruption {
+        stores.note_interruption(commit.checkpoint, false).map_err(error)?;
+    }
+    stores.record(commit).map_err(error)
 }
 
 /// The checkpoints that a run finds in its folder.
@@ -116,6 +130,6 @@ impl Place for RunFolder<'_> {
     }
 
     fn record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.writing()?.record(&checkpoint.commit).map_err(error)
+        record_in(self.writing()?, checkpoint)
     }
 }

@@ -127,6 +127,8 @@ impl Key {
 pub(super) struct Checkpoint {
     pub commit: Commit,
     pub states: Vec<CheckpointFileId>,
+    /// Whether a sequential run has stopped there. That goes on from no other.
+    pub is_interruption: bool,
 }
 
 impl Checkpoint {

@@ -14,7 +14,7 @@ use warpsim_model::Time;
 use warpsim_run_folder::{remove_cache, remove_if_empty};
 use warpsim_store::{DataFile, FileId, Store, entries_of, own};
 
-use super::copying::{Place, error, stock_of};
+use super::copying::{Place, error, record_in, stock_of};
 use super::lock;
 use super::protocol::{Answer, Checkpoint, Key, Request, RunName, Stock};
 use super::visit::{PART_BYTES, part_of};
@@ -222,7 +222,7 @@ impl Place for Part<'_> {
 
     fn record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
         let _turn = self.turn();
-        self.stores()?.record(&checkpoint.commit).map_err(error)?;
+        record_in(&self.stores()?, checkpoint)?;
         let mut stock = self.listing()?;
         stock.files = &stock.files - &self.audit().failed;
         if stock.time() < checkpoint.commit.time() {

@@ -16,17 +16,18 @@ use crate::session::{Session, WARPSIM, Workdir, eventually, of_type};
 const SOON: &str = "--seeds 1 --checkpoint-every 200ms";
 const AMONG_MACHINES: &str = "--seeds 1 --checkpoint-every 200ms --checkpoint-traffic 1B";
 const SERVICE: &str = r#"
-topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 2 }
-servers = { machine = "dgx-h100", endpoints = 1 }
+topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 4 }
+servers = { machine = "dgx-h100", endpoints = 2 }
 links = { bandwidth = "400Gbps", latency = { endpoint = "50ns" } }
 router = { delay = "300ns", buffer = "8MiB" }
 transport = { mtu = "1MiB", retransmit_after = "1s" }
 output = { sample_every = "100ms" }
 [[traffic]]
 kind = "inference"
-preset = "llama3-8b"
-prefill = { count = 1 }
-decode = { first = 1, count = 1 }
+preset = "llama3-70b"
+parallel = { tensor = 2 }
+prefill = { count = 2 }
+decode = { first = 2, count = 2 }
 requests = 16
 rate = 4
 prompt = 16
@@ -173,6 +174,7 @@ fn a_host_keeps_its_checkpoints_when_its_line_of_the_hosts_file_changes() {
     fs::remove_dir_all(workdir.path("out/dealt/shelf")).unwrap();
     fs::write(workdir.path("hosts"), "new\nnode0\n").unwrap();
     let mut sweep = hosts::start(&workdir, "sweep", &format!("{flags} {}", held_at_the_start(&workdir)));
+    assert_eq!(sweep.wait_for(|line| line["type"] == "run_started")["host"], 1);
     assert!(committed(&sweep.wait_for(|line| committed(line) > 0)) >= PAUSE, "it began again");
 }
 

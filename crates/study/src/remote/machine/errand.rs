@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde_bytes::ByteBuf;
 use warpsim_model::Time;
-use warpsim_run_folder::{Publication, is_written, remove_cache};
+use warpsim_run_folder::{Publication, is_written, remove_all_but_checkpoints};
 use warpsim_runtime::{Job, explain_refusal};
 use warpsim_store::own;
 
@@ -225,7 +225,7 @@ impl Work {
         let start = || ChildRun::start_job(0, (&job, Origin::Sent { scratch }), &folder, resources, &flags);
         let run = match start() {
             // Nobody but this machine writes in the folder, so what the run refuses there is damaged.
-            Err(Failure::BadInput(_)) if self.clear_folder(&job).is_ok() => start(),
+            Err(Failure::BadInput(_)) if remove_all_but_checkpoints(&folder).is_ok() => start(),
             run => run,
         };
         lock(&self.standing).running = run.as_ref().ok().map(|_| resources);
@@ -261,16 +261,6 @@ impl Work {
         }
     }
 
-    /// Leaves only its last checkpoint in a folder that has a damaged file. That waits on the shelf meanwhile.
-    fn clear_folder(&self, job: &Job) -> io::Result<()> {
-        let (run, folder) = (self.post().ticket.run, &self.folder);
-        let mut part = self.shop.shelf.part(&run);
-        // With no room for that, or no sound one, the run could otherwise never go on here.
-        _ = copy(&mut RunFolder::new(folder, job), &mut part);
-        remove_cache(folder)?;
-        copy(&mut part, &mut RunFolder::new(folder, job)).map(drop)
-    }
-
     fn follow(&mut self, run: &mut ChildRun, job: &Job) {
         while !run.has_ended() {
             lock(&self.standing).progress = run.progress();
@@ -291,7 +281,7 @@ impl Work {
     /// Tells the study how the run has ended, if it was started, and sends its files or its last checkpoint.
     fn hand_over(&mut self, job: &Job, mut run: Option<&mut ChildRun>) {
         let (post, folder) = (self.post(), self.folder.clone());
-        let (ending, mut own) = (self.ending_of(job, run.as_deref_mut()), RunFolder::new(&folder, job));
+        let (ending, mut own) = (self.ending_of(run.as_deref_mut()), RunFolder::new(&folder, job));
         let is_wanted = |work: &Self| !post.study.is_closed() && !work.is_abandoned();
         // The last goes to the study, since other machines may be about to go too.
         if matches!(ending, Ending::Stopped)
@@ -307,7 +297,7 @@ impl Work {
     }
 
     /// It sends the files of a run that has its verdict.
-    fn ending_of(&self, job: &Job, run: Option<&mut ChildRun>) -> Ending {
+    fn ending_of(&self, run: Option<&mut ChildRun>) -> Ending {
         let folder = &self.folder;
         if Publication::is_in(folder) {
             let send = || self.post().send_files(folder);
@@ -315,7 +305,7 @@ impl Work {
                 Ok(()) => Ending::Published,
                 Err(error) => {
                     // The next attempt makes them again, from the last checkpoint.
-                    _ = self.clear_folder(job);
+                    _ = remove_all_but_checkpoints(folder);
                     Ending::Failed(format!("its files can't be read: {error}"))
                 }
             };

@@ -202,7 +202,10 @@ impl Machine {
     fn note(&mut self, event: Event) {
         match event {
             Event::Linked(wire) => {
-                wire.send(&self.hello());
+                let hello = self.hello();
+                // The study answers for each of these, and for no other.
+                self.owed.retain(|run, _| hello.under_way.iter().any(|(other, _)| other == run));
+                wire.send(&hello);
                 self.study = Some(wire);
                 if self.outcome.is_some() {
                     self.return_copies();

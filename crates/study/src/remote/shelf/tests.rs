@@ -40,7 +40,7 @@ fn attempt(epoch: u64, time: u64, bytes: usize) -> Memory {
     memory.put(&DataFile::of_shards(state, &Owners::default(), &[(0..1, shard)])).unwrap();
     rows.ids().for_each(|id| memory.put(&DataFile::of_rows(id, vec![1; 9])).unwrap());
     let commit = Commit { checkpoint, totals: Default::default(), rows: vec![rows] };
-    memory.record(&Checkpoint { commit, states: vec![state] }).unwrap();
+    memory.record(&Checkpoint { commit, states: vec![state], is_interruption: false }).unwrap();
     memory
 }
 
