@@ -67,3 +67,8 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## When a sweep's shelf became a store
+
+Scripts and tests that named the old shelf's files were [ported](one-shelf.md#scripts-and-tests-that-were-ported), with the same demands.
+The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` went with that format. The seeded law in `remote/shelf/tests.rs` demands more.

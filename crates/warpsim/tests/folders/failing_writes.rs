@@ -361,6 +361,17 @@ fn such_files_are_put_back_where_there_are_no_hard_links_too() {
     assert_removed_files_are_put_back(&desk);
 }
 
+/// No system call renames a file on condition that another exists, and a dead process mends nothing.
+#[test]
+#[should_panic = "the result lacks its table"]
+fn such_files_are_there_before_the_next_command() {
+    let desk = desk();
+    desk.write("before-result", "rm out/tables/links.parquet");
+    desk.write("after-result", "exit 1");
+    call_with_fault(&desk, "run design.toml --workers 1 --out out", ("result", ""), 1).unwrap();
+    assert!(desk.path("out/tables/links.parquet").exists(), "the result lacks its table");
+}
+
 fn assert_removed_files_are_put_back(desk: &Desk) {
     desk.write("after-result", "exit 1");
     for (command, run) in [("run design.toml", "out"), ("sweep design.toml --seeds 1", "out/runs/*")] {

@@ -268,3 +268,27 @@ fn a_sweep_with_more_cores_than_open_files_makes_fewer_runs_at_a_time() {
         Session::start(command(&workdir, &format!("join {address} --workers 48 --total-memory 64GiB")));
     assert_eq!(sweep.finish().0, Some(0));
 }
+
+#[test]
+fn a_sweep_with_no_machine_ends_once_another_process_has_made_its_runs() {
+    let workdir = workdir(0);
+    let (mut sweep, _) = listen(&workdir, "127.0.0.1:0", "--seeds 2");
+    sweep.wait_for(|line| line["type"] == "progress");
+    assert_eq!([sweep_here(&workdir, "--seeds 2").finish().0, sweep.finish().0], [Some(0); 2]);
+}
+
+#[test]
+fn a_sequential_run_that_is_handed_over_goes_on_elsewhere() {
+    let (workdir, flags) = (workdir(0), "--seeds 1 --set traffic.0.messages=100000000 -- --sequential");
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", flags);
+    let join = |name| Session::start(command(&workdir, &format!("join {address} --workers 1 --out {name}")));
+    let first = join("a");
+    sweep.wait_for(|line| line["running"][0]["time_ps"].as_u64() > Some(0));
+    terminate(&first);
+    assert_eq!(first.finish().0, Some(0));
+    let _second = join("b");
+    sweep.wait_for(|line| line["type"] == "run_started");
+    // Such a run commits nothing by itself.
+    let line = sweep.wait_for(|line| line["running"][0]["time_ps"].as_u64() > Some(0));
+    assert!(committed(&line) > 0, "it began again");
+}
