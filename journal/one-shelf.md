@@ -3,7 +3,7 @@
 ## The problem
 
 A sweep's shelf was a third way to copy checkpoints, beside the keeper's and the launcher's. It had its own names and its own list, checked only lengths, and synced nothing.
-Only a machine that was dealt a run looked there. Independent tests found [eleven ways](bugs/dealt-runs-lost-their-work.md) in which a dealt run lost its work.
+Only a machine that was dealt a run looked there. Independent tests found [many ways](bugs/dealt-runs-lost-their-work.md) in which a dealt run lost its work.
 
 ## The rules
 
@@ -39,8 +39,8 @@ A run at first failed after any ten lost machines. One machine that kept dying w
 
 | lines, without tests | before | after |
 | --- | --- | --- |
-| copying and keeping: `shelf.rs` and `copying.rs`, and now `visit.rs` | 266 | @A@ |
-| all of `study/src/remote` | @B@ | @C@ |
+| copying and keeping: `shelf.rs` and `copying.rs`, and now `visit.rs` | 266 | 480 |
+| all of `study/src/remote` | 3,490 | 4,219 |
 
 ## What is left
 

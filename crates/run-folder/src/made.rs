@@ -23,9 +23,9 @@ impl Drop for Made {
     }
 }
 
-/// For a folder whose name warpsim has chosen.
+/// For a folder whose name warpsim has chosen. Another user's that has taken its place stays.
 pub fn remove_if_empty(folder: &Path) {
-    _ = fs::remove_dir(folder);
+    _ = fs::open_folder(folder).and_then(|_| fs::remove_dir(folder));
 }
 
 /// Removes a subfolder in which warpsim keeps only copies, with all that it holds.
