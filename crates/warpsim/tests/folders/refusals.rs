@@ -87,8 +87,8 @@ fn assert_these_refusals_change_nothing(preparation: &str, mistakes: &[&str]) {
         if !command.starts_with("saturate") {
             give(&command);
         }
-        // These would be waited for, or be no mistake.
-        let is_refused = |mistake: &&&str| !(mistake.contains("mistyped") && !command.starts_with("run"));
+        // A sweep tries such a login again, and then fails with status 1.
+        let is_refused = |mistake: &&&str| !mistake.contains("mistyped") || command.starts_with("run");
         mistakes.iter().filter(is_refused).for_each(|mistake| _ = give(&format!("{command} {mistake}")));
     }
     for command in ["join nowhere OUT", "report top/work/out job.toml", "explain top/work/out --nonsense"] {
