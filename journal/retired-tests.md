@@ -98,3 +98,7 @@ The random suite no longer gives `hpcc` class weights, since that pair is refuse
 `mpi_goes_by_its_thresholds` asked for a ring for a small allreduce among six ranks, which was [the bug](bugs/collectives-escaped-their-library.md). It now has a case on each side of the new threshold.
 | `what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one` | It demanded a utilisation of exactly 1 for a load of 0.9, which was the capped sum of two different windows. `what_is_sent_after_the_last_delivery_does_not_fill_a_link` demands 0.9 of the same run. |
 | `over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads` | It demanded no warning of `failing-link` in a steady window that leaves its fault out. It now demands `fault_not_measured` there, and as before no other. |
+## When a sweep's shelf became a store
+
+Scripts and tests that named the old shelf's files were [ported](one-shelf.md#scripts-and-tests-that-were-ported), with the same demands.
+The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` went with that format. The seeded law in `remote/shelf/tests.rs` demands more.

@@ -20,7 +20,7 @@ use warpsim_runtime::{Job, Simulation, explain_refusal};
 use warpsim_store::Store;
 use warpsim_transport::{Hosts, Secret};
 
-use crate::claim::Claim;
+use crate::claim::{Claim, require_claimable};
 use crate::console::warn_if_disk_is_slow;
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -59,6 +59,8 @@ pub fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), 
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
     let successor = Successor::enter(&out, &scenario.job)?;
+    require_claimable(&out, &scenario.job)?;
+    settings.require_store()?;
     let claim = Claim::hold(&out, &scenario.job)?;
     let out = claim.out.clone();
     let _lock = claim.lock(false)?;

@@ -19,6 +19,7 @@ mod draft;
 mod folder_lock;
 pub mod job_file;
 mod lock;
+mod made;
 mod manifest;
 pub mod names;
 mod publication;
@@ -35,6 +36,7 @@ pub use clearing::{host_folders, in_launchers_way, is_warpsims, remove_socket};
 pub use draft::{Draft, finish_publishing, write_output, write_output_of_run};
 pub use folder_lock::FolderLock;
 pub use lock::{Lock, fence, known_loss};
+pub use made::{Made, remove_cache, remove_if_empty};
 pub use names::{FINAL_FILES, JOB, LOCK, PARTIAL, RECEIPTS, REPORT};
 pub use publication::Publication;
 pub use publication_writer::{PublicationWriter, TableChunks};
@@ -42,5 +44,8 @@ pub use receipts::{
     has_receipts, is_written, note_claim, prepare_receipts, require_outputs, withdraw_output,
 };
 pub use remade::{is_remade_past, note_removal, note_unmarked_removal};
-pub use removal::{remove_drafts, remove_files_of_run, remove_run, revoke_drafts};
+pub use removal::{
+    remove_all_but_checkpoints, remove_drafts, remove_files_and_locks, remove_files_of_run, remove_run,
+    revoke_drafts,
+};
 pub use turn::withdraw_partial_result_before;

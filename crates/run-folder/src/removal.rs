@@ -68,13 +68,22 @@ pub fn remove_files_of_run(out: &Path) -> io::Result<()> {
     fs::remove_file(out.join(JOB))
 }
 
+/// Likewise, with its locks.
+pub fn remove_files_and_locks(out: &Path) {
+    if remove_files_of_run(out).is_ok() || fence().is_ok() {
+        remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
+    }
+}
+
 /// Likewise for one of a sweep's runs, whose folder goes too if that leaves it empty.
 pub fn remove_run(out: &Path) {
-    if remove_files_of_run(out).is_err() && fence().is_err() {
-        return;
-    }
-    remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
+    remove_files_and_locks(out);
     _ = fs::remove_dir(out);
+}
+
+/// For a folder in which only warpsim writes, and which has a damaged file: its run can then go on from its checkpoints.
+pub fn remove_all_but_checkpoints(out: &Path) -> io::Result<()> {
+    fence().map(|()| remove_where(out, |name| name != HOSTS))
 }
 
 fn is_receipt(name: &str) -> bool {

@@ -7,6 +7,7 @@
 // The calls "late-sync" and "late-rename" wait until another has published the folder `sound` in it, and a table has been removed.
 // The call "result" is the rename of `result.json`, around which the scripts `before-result` and `after-result` are run, if they exist.
 // The call "pause" is a sync or a rename, before which the script `meanwhile` is run.
+// While there is a file `no-links`, no hard link can be made.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -100,6 +101,12 @@ int rename(const char *from, const char *to) {
     if (is_turn("late-rename")) overtake();
     if (!is_turn("rename")) return NEXT(rename)(from, to);
     errno = EIO;
+    return -1;
+}
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    if (access("no-links", F_OK)) return NEXT(linkat)(from_folder, from, to_folder, to, flags);
+    errno = EPERM;
     return -1;
 }
 

@@ -351,14 +351,35 @@ fn a_user_may_edit_a_file_the_moment_that_the_result_is_there() {
 
 #[test]
 fn files_that_are_removed_as_a_run_publishes_and_is_killed_are_put_back_by_the_next_command() {
+    assert_removed_files_are_put_back(&desk());
+}
+
+#[test]
+fn such_files_are_put_back_where_there_are_no_hard_links_too() {
     let desk = desk();
+    desk.write("no-links", "");
+    assert_removed_files_are_put_back(&desk);
+}
+
+/// No system call renames a file on condition that another exists, and a dead process mends nothing.
+#[test]
+#[should_panic = "the result lacks its table"]
+fn such_files_are_there_before_the_next_command() {
+    let desk = desk();
+    desk.write("before-result", "rm out/tables/links.parquet");
+    desk.write("after-result", "exit 1");
+    call_with_fault(&desk, "run design.toml --workers 1 --out out", ("result", ""), 1).unwrap();
+    assert!(desk.path("out/tables/links.parquet").exists(), "the result lacks its table");
+}
+
+fn assert_removed_files_are_put_back(desk: &Desk) {
     desk.write("after-result", "exit 1");
     for (command, run) in [("run design.toml", "out"), ("sweep design.toml --seeds 1", "out/runs/*")] {
         let command = format!("{command} --workers 1 --out out");
         for removed in ["tables/links.parquet", "tables summary.txt"] {
             desk.shell("rm -rf out whole");
             desk.write("before-result", &format!("cp -r {run} whole; cd {run}; rm -r {removed}"));
-            call_with_fault(&desk, &command, ("result", ""), 1).unwrap();
+            call_with_fault(desk, &command, ("result", ""), 1).unwrap();
             desk.call(&command).ends_with(0, "");
             desk.shell(&format!(
                 "diff -r whole/tables {run}/tables; cmp whole/summary.txt {run}/summary.txt"

@@ -24,6 +24,7 @@ mod partial_tables;
 mod planted_checkpoints;
 mod provenance;
 mod readers;
+mod refusals;
 mod refused_locks;
 mod removal;
 mod renaming;

@@ -8,6 +8,7 @@ mod deadline;
 mod hosts;
 mod jobs;
 mod joining;
+mod keeping;
 mod saturation;
 mod session;
 mod signals;

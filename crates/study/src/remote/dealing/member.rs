@@ -40,6 +40,8 @@ pub(super) struct Member {
 pub(super) struct Link {
     pub wire: Arc<Wire>,
     pub scheduler: Scheduler,
+    /// When it began.
+    pub since: Duration,
     /// The runs that take its cores: those that it was dealt, and those that it has gone on with by itself.
     pub runs: HashMap<RunName, Resources>,
     /// The runs that have a folder there.
@@ -64,6 +66,11 @@ pub(super) enum Site {
 impl Link {
     pub fn free_cores(&self) -> usize {
         self.scheduler.all.cores.saturating_sub(self.runs.values().map(|run| run.cores).sum())
+    }
+
+    /// Whether a run would be within its limits, if it had the machine to itself.
+    pub fn can_hold(&self, demand: Demand) -> bool {
+        self.scheduler.fit_demand(demand, 1, &[]).is_some_and(|it| it.times_in(self.scheduler.all) > 0)
     }
 
     /// What a run gets there, if it fits. It is one of so many that the machine may expect.

@@ -10,7 +10,7 @@ use warpsim_runtime::Job;
 
 use crate::child::ChildProgress;
 use crate::point::Demand;
-use crate::remote::protocol::{Assignment, Ending};
+use crate::remote::protocol::{Assignment, Ending, Keeper};
 use crate::scheduler::Resources;
 
 pub(super) struct Task {
@@ -24,8 +24,6 @@ pub(super) struct Task {
     /// With the machine. A run whose machine is lost counts as stopped.
     pub ending: Option<(usize, Ending)>,
     pub is_preempted: bool,
-    /// Whether its files are on their way.
-    pub is_arriving: bool,
     /// It is unparked at the end.
     pub starter: Thread,
     pub copying: Copying,
@@ -50,6 +48,11 @@ pub(super) struct Attempt {
     pub began: Option<(Duration, f64)>,
     /// When its last checkpoint was first heard of.
     pub committed_at: Duration,
+    /// Whether its files are on their way.
+    pub is_arriving: bool,
+    /// The copies that it was given to start from, and whether a keeper has since been asked for one that it did not get.
+    pub given: Vec<(Time, Keeper)>,
+    pub has_called_in: bool,
 }
 
 /// How its races have gone.
@@ -68,6 +71,16 @@ pub(super) struct Failures {
     pub since: Duration,
 }
 
+/// How a run has fared on machines that were lost under it.
+#[derive(Default)]
+pub(super) struct Losses {
+    /// The latest checkpoint that any attempt has reported.
+    pub furthest: Time,
+    /// How many machines it has lost since, and when the first.
+    pub count: u32,
+    pub since: Duration,
+}
+
 /// How far the copying of its checkpoints has got.
 #[derive(Default)]
 pub(super) struct Copying {
@@ -75,6 +88,8 @@ pub(super) struct Copying {
     pub under_way: Option<(usize, Duration)>,
     /// When that of the last copy was.
     pub taken_at: Option<Duration>,
+    /// When that copy was done.
+    pub ended_at: Option<Duration>,
     pub not_before: Duration,
     pub bytes: Option<u64>,
     /// Whether the next is to be made at once, as before a race.
@@ -95,7 +110,7 @@ impl Copying {
 
 impl Task {
     pub fn may_be_challenged(&self) -> bool {
-        self.attempts.len() == 1 && !self.is_preempted && !self.is_arriving
+        self.attempts.len() == 1 && !self.is_preempted
     }
 
     /// The attempt that is furthest on.
@@ -106,8 +121,19 @@ impl Task {
 
 impl Attempt {
     pub fn new(number: u64, host: usize, resources: Resources, now: Duration) -> Self {
-        let progress = ChildProgress::default();
-        Self { number, host, resources, dealt_at: now, progress, began: None, committed_at: now }
+        let (progress, began, is_arriving, given, has_called_in) = Default::default();
+        Self {
+            number,
+            host,
+            resources,
+            dealt_at: now,
+            progress,
+            began,
+            committed_at: now,
+            is_arriving,
+            given,
+            has_called_in,
+        }
     }
 
     pub fn note(&mut self, progress: ChildProgress, now: Duration) {
@@ -117,7 +143,9 @@ impl Attempt {
         if progress.share > 0.0 {
             self.began.get_or_insert((now, progress.share));
         }
+        let time = self.progress.time.max(progress.time);
         self.progress = progress;
+        self.progress.time = time;
     }
 
     /// The seconds that it will yet take at its pace so far. If that is not known, it is as many as it has taken.
