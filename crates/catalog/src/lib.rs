@@ -141,6 +141,21 @@ pub struct Inventory {
     pub recorded: Time,
     /// Whether this disk's host has ever worked in the run, even if it never stored a checkpoint.
     pub has_joined: bool,
+    /// What it has, and leaves out above because that can't be read for now.
+    pub unread: Unread,
+    /// The [`Retention::uncommitted_after`] by which it was last pruned.
+    pub uncommitted_after: Option<Time>,
+}
+
+/// Files that have failed to be read. They may yet be sound, and the only copies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unread {
+    /// Checkpoint files.
+    pub files: Vec<CheckpointFileId>,
+    /// Pieces of rows.
+    pub rows: Vec<PieceRange>,
+    /// The records of checkpoints of which it has files.
+    pub records: Vec<CheckpointId>,
 }
 
 /// Which checkpoints an epoch still wants.
@@ -164,6 +179,12 @@ impl Retention {
     /// The same for a shared store, in which other hosts may have recorded later checkpoints meanwhile.
     pub fn in_shared_store(self) -> Self {
         Self { latest_record: Time::MAX, ..self }
+    }
+
+    /// The time after which checkpoints have been recorded that could not be committed, if any have.
+    pub fn uncommitted_after(&self) -> Option<Time> {
+        let has_passed_it = self.may_be_committed < self.from.max(self.latest_record);
+        (self.committed.is_none() && has_passed_it).then_some(self.may_be_committed)
     }
 
     /// Whether the checkpoint's files must stay.

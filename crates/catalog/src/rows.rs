@@ -70,6 +70,12 @@ impl PieceRange {
         self.first >= self.end
     }
 
+    /// Whether the two have a piece in common.
+    pub fn overlaps(&self, other: Self) -> bool {
+        (self.epoch, self.rank) == (other.epoch, other.rank)
+            && self.first.max(other.first) < self.end.min(other.end)
+    }
+
     /// The piece that follows its last.
     pub fn next(&self) -> PieceId {
         PieceId { epoch: self.epoch, rank: self.rank, index: self.end }

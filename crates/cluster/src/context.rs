@@ -97,6 +97,8 @@ pub(crate) struct Scrub {
     /// The latest plan that this host has had a part in.
     pub plan: watch::Sender<Option<Arc<Plan>>>,
     pub is_past_head_start: watch::Sender<bool>,
+    /// Tells the epoch of a file that could not be mended.
+    pub has_passed_over: tokio::sync::Notify,
 }
 
 pub(crate) struct Context {

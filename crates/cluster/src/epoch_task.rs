@@ -60,7 +60,7 @@ impl EpochTask {
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
 
-                let failure = replication::await_lost_files(&work.context).await;
+                let failure = replication::await_lost_files(&work.context, &work.plan).await;
                 return work.context.tell(Input::Failed(epoch, failure));
             };
             let Err(failure) = work.run(rank, &wanted).await;
@@ -130,11 +130,8 @@ impl Work {
         let is_reported = self.report_start(workers.pids());
         let log = self.start_storing(rank as u32, owners, is_reported.clone());
         self.workers = Some(workers);
-        // A lone host has no other copy, and with a shared store its disk has none at all.
-        if self.plan.members.len() > 1 && self.context.shared.is_none() {
-            let context = self.context.clone();
-            self.subtasks.spawn(async move { Err(replication::await_lost_files(&context).await) });
-        }
+        let (context, plan) = (self.context.clone(), self.plan.clone());
+        self.subtasks.spawn(async move { Err(replication::await_lost_files(&context, &plan).await) });
         self.relay(events, log, is_reported, checkpoint_wanted).await
     }
 

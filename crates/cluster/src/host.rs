@@ -363,7 +363,9 @@ impl Supervisor {
             Event::Fatal(error) => return Err(error),
             Event::OverAndChanged => {}
             Event::Show(status) => self.show(status),
-            Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
+            Event::HostResult(epoch, host, result) => {
+                self.collector.add(&self.context, &self.node, epoch, host, *result)
+            }
             // The outcome is complete, so it is published even if the epoch fails from now on.
             Event::Collected(epoch, outcome) => {
                 if let Some(statistics) =

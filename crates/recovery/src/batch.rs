@@ -22,7 +22,7 @@ pub struct Batch {
     pub is_last: bool,
 }
 
-/// Why files are copied. All but uploads go to the host's own disk.
+/// Why files are copied. They go to the host's own disk, unless the run has a [store for them](Self::is_for_store).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Purpose {
     /// They are files of the checkpoint that the epoch began with.
@@ -31,18 +31,21 @@ pub enum Purpose {
     Rows,
     /// They belong to a checkpoint that is kept for good. Its record is copied with them.
     Kept,
-    /// They are rows that the shared store lacks.
-    Upload,
     /// They are rows of which the shared store has the only copy.
     Spare,
 }
 
 impl Purpose {
-    pub(crate) const ALL: [Self; 5] = [Self::Origin, Self::Rows, Self::Kept, Self::Upload, Self::Spare];
+    pub(crate) const ALL: [Self; 4] = [Self::Origin, Self::Rows, Self::Kept, Self::Spare];
+
+    /// Whether the copies go to the shared store, in a run that has one.
+    pub fn is_for_store(self) -> bool {
+        self != Self::Spare
+    }
 
     /// Whether no commit is made without these copies, so that the epoch fails if one does.
     pub fn is_vital(self) -> bool {
-        matches!(self, Self::Rows | Self::Upload)
+        self == Self::Rows
     }
 }
 

@@ -161,17 +161,14 @@ impl Config {
     }
 
     /// Whether a file on these hosts has the copies that a commit needs: on three machines in two racks, or on as many as the
-    /// run has. Hosts that are not listed may be gone at the next start. Only under an etcd may they make up the number.
+    /// run has. Hosts that are not listed may be gone at the next start, so they never count.
     pub(crate) fn is_durable_on(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        let hosts = Vec::from_iter(
-            hosts.into_iter().filter(|&host| self.is_voter(host) || !self.authority.needs_majority()),
-        );
-        self.shared_store || hosts.iter().any(|&host| self.is_voter(host)) && self.is_spread_out(hosts)
+        self.shared_store || self.is_spread_out(hosts)
     }
 
-    /// Whether copies on these hosts are as far apart as the run's hosts allow.
+    /// Whether the copies on those of these hosts that are listed are as far apart as the run's hosts allow.
     pub fn is_spread_out(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        self.spread(hosts).covers(self.spread(self.hosts()))
+        self.spread(hosts.into_iter().filter(|&host| self.is_voter(host))).covers(self.spread(self.hosts()))
     }
 
     /// Goes by this roster from now on. What is known of shared machines stays.
@@ -200,7 +197,10 @@ impl Config {
         if first.machine == second.machine {
             return false;
         }
-        self.locations.values_mut().filter(|at| at.machine == second.machine).for_each(|at| *at = first);
+        // A line that is gone names no rack.
+        let joined = Location { rack: first.rack.or(second.rack), ..first };
+        let are_joined = |at: &&mut Location| at.machine == first.machine || at.machine == second.machine;
+        self.locations.values_mut().filter(are_joined).for_each(|at| *at = joined);
         true
     }
 

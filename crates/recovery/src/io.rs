@@ -39,6 +39,8 @@ pub enum Input {
     /// Answers [`Action::ListStore`], with the run's id there, and all the ids that have been found in the store. Those under
     /// other names come with the last commit there, if that would be this run's.
     StoreListed(EpochId, Inventory, RunId, BTreeMap<RunId, Time>),
+    /// This host's disk, or the store that it has listed, has lost a file of a checkpoint, or can be read again where it could not.
+    ListingOutdated,
     /// Answers [`Action::MarkStore`].
     StoreMarked(Mark, Marks),
     /// For how long this host's disk, or its way to the shared store, has not answered. It is repeated, and is

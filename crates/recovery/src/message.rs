@@ -214,6 +214,8 @@ pub(crate) struct Status {
     /// Whether its disk has yet to make a listing, for any view change, and how long the last one took.
     pub is_listing: bool,
     pub listing_time: Duration,
+    /// Whether it has had an [`Input::ListingOutdated`](crate::Input::ListingOutdated) since.
+    pub is_listing_outdated: bool,
     /// For how long it has heard of no epoch, from any leader.
     pub without_epoch: Duration,
     /// The last [`Input::Used`](crate::Input::Used).

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::EpochId;
+use warpsim_catalog::{EpochId, PieceLocation};
 
 use crate::context::Context;
 use crate::laggards::Laggards;
@@ -148,6 +148,12 @@ impl Node {
             .into_iter()
             .filter(|&(host, _)| plan.member(host).is_none_or(|it| it.workers == 0))
             .collect()
+    }
+
+    /// Where the rows are that an epoch has inherited, if this host leads it. They may have been copied since it was planned.
+    pub fn inherited_rows(&self, epoch: EpochId) -> Option<Vec<PieceLocation>> {
+        let Role::Leading(leading) = &self.role else { return None };
+        leading.0.inherited_rows(epoch)
     }
 
     /// The processor time that hosts have told this one of, except for those that work in the plan.
@@ -458,7 +464,9 @@ impl Node {
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
-            leading.0.to_tell.extend(leading.0.calls.call(from).then_some(from));
+            // A leader that is not listed gets no regular heartbeats.
+            let is_unaware = leading.0.calls.call(from) || !self.config.is_voter(from);
+            leading.0.to_tell.extend(is_unaware.then_some(from));
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
             self.config.size = heartbeat.size;
@@ -563,7 +571,8 @@ impl Node {
                     || is_news && leader.followers.contains_key(host)
                     || asking.contains(host)
             };
-            let unlisted = leader.answers.hosts().filter(|&host| !config.is_voter(host));
+            let heard = leader.answers.hosts().chain(asking.iter().copied());
+            let unlisted = BTreeSet::from_iter(heard.filter(|&host| !config.is_voter(host)));
             for host in config.hosts().chain(unlisted).filter(|host| *host != config.me).filter(is_due) {
                 out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host, config))));
             }

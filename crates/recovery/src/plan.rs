@@ -6,9 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use warpsim_balance::Sharing;
 use warpsim_catalog::Totals;
-use warpsim_catalog::{
-    CheckpointFileId, Commit, CommitDelta, EpochId, Inventory, PieceLocation, locate_rows,
-};
+use warpsim_catalog::{CheckpointFileId, Commit, CommitDelta, EpochId, Inventory, locate_rows};
 use warpsim_model::{Segment, Time};
 use warpsim_partition::Partition;
 
@@ -75,15 +73,13 @@ pub struct Member {
     pub is_needed: bool,
 }
 
-/// A whole checkpoint, and where to get it.
+/// A whole checkpoint, and where to get its files. Only the [keeper](crate::keeper) says where its rows are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Origin {
     /// Its record.
     pub commit: Commit,
     /// Its files by rank, each with the hosts that hold it. The shared store is not listed.
     pub files: Vec<(CheckpointFileId, Vec<HostId>)>,
-    /// Its table rows.
-    pub rows: Vec<PieceLocation>,
 }
 
 /// What one plan passes on to the next, even under another leader.
@@ -112,8 +108,8 @@ impl Origin {
             let files = Vec::from_iter(holders.remove(&commit.checkpoint)?);
             let count = files.len() as u32;
             let is_whole = (0..).zip(&files).all(|(rank, (file, _))| file.rank == rank && file.of == count);
-            let rows = locate_rows(&commit.rows, &pieces).filter(|_| is_whole)?;
-            Some(Self { commit: commit.clone(), files, rows })
+            (is_whole && locate_rows(&commit.rows, &pieces).is_some())
+                .then(|| Self { commit: commit.clone(), files })
         })
     }
 }
@@ -192,11 +188,6 @@ impl Plan {
         self.working().map(|member| (member.host, member.workers as usize)).collect()
     }
 
-    /// The table rows that this epoch's checkpoints inherit from its origin.
-    pub fn inherited_rows(&self) -> &[PieceLocation] {
-        self.origin.as_ref().map_or(&[], |origin| &origin.rows)
-    }
-
     /// The whole record of one of this epoch's commits.
     pub(crate) fn record_of(&self, commit: &CommitDelta) -> Commit {
         commit.after(self.origin.as_ref().map(|origin| &origin.commit))
@@ -242,10 +233,8 @@ impl Plan {
             return Some("it is ill-formed".into());
         }
         let replicas = self.members.iter().flat_map(|member| &member.replicas);
-        let checkpoints = self.origin.iter();
-        let file_holders = checkpoints.clone().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
-        let row_holders = checkpoints.flat_map(|origin| &origin.rows).flat_map(|rows| &rows.holders);
-        let mut named = members.chain(replicas.chain(file_holders).chain(row_holders).copied());
+        let holders = self.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, hosts)| hosts);
+        let mut named = members.chain(replicas.chain(holders).copied());
         let unknown =
             named.find(|host| !config.locations.contains_key(host) && !self.guests.contains_key(host))?;
         Some(format!("it names {unknown}, which is not on the roster"))

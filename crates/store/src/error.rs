@@ -32,7 +32,7 @@ pub enum Error {
     /// The file is not what was written.
     #[error("{0} is damaged: it does not match its checksum")]
     Damaged(String),
-    /// Every try to read the file has failed, though its folder can be listed. It may well be intact.
+    /// Every try to read the file has failed, though its store answers all else. It may well be intact.
     #[error("can't read {0}: {1}")]
     Unreadable(String, Cause),
     /// There is no room.

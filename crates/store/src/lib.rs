@@ -11,10 +11,11 @@
 //! epochs/<epoch>                                            says that this epoch is of the run that has this disk
 //! announced/<time>-<author>                                 in a shared store, says that a line of this time may be printed
 //! holdings                                                  which files of its last commit this disk was given, for `verify`
+//! uncommitted                                               the time after which this disk's checkpoints could not be committed
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
-//! Every file is checksummed, and has its name only once it is synced. None changes, except `holdings`, and that a pruned checkpoint's
+//! Every file is checksummed, and has its name only once it is synced. None changes, except `holdings` and `uncommitted`, and that a pruned checkpoint's
 //! record may be [abridged](Store::prune). There is no index to go stale: a listing and the packs' headers say all there is to know.
 
 #[cfg(feature = "s3")]

@@ -17,6 +17,7 @@ pub const ANNOUNCED: &str = "announced";
 pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
 pub const RUN_IDS: &str = "run-ids";
 pub const HOLDINGS: &str = "holdings";
+pub const UNCOMMITTED: &str = "uncommitted";
 pub const JOINED: &str = "joined";
 
 fn stem(CheckpointId { time, epoch }: CheckpointId) -> String {

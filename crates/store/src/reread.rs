@@ -8,12 +8,29 @@ use rustix::fs::{Advice, fadvise};
 use crate::{Entry, Error, FileId, Store, checksum, name, own};
 
 impl Store {
-    /// All that is here: the pieces, the records and then the checkpoint files, which are soon replaced anyway.
+    /// All that is here: the pieces, the records and then the checkpoint files, which are soon replaced anyway. Of the files that are
+    /// passed over, it has those that are damaged.
     pub async fn entries(&self) -> Result<Vec<Entry>, Error> {
-        let pieces = self.pieces().await?.into_iter().map(FileId::Piece).map(Entry::File);
+        let (pieces, files) = self.readable_files().await?;
         let records = self.checkpoints().await?.into_iter().rev().map(Entry::Record);
-        let files = self.checkpoint_files().await?.into_iter().rev().map(FileId::Checkpoint).map(Entry::File);
-        Ok(pieces.chain(records).chain(files).collect())
+        let files = files.into_iter().rev().map(FileId::Checkpoint).map(Entry::File);
+        Ok(pieces.into_iter().map(FileId::Piece).map(Entry::File).chain(records).chain(files).collect())
+    }
+
+    /// Reads a file or a record from the disk itself. If it is intact, that takes little memory in a folder.
+    pub async fn reread(&self, entry: Entry) -> Result<(), Error> {
+        if self.folder.is_some() && self.is_intact(entry).await { Ok(()) } else { self.check(entry).await }
+    }
+
+    /// Has the next read come from the disk, and not from the kernel's copy.
+    pub(crate) async fn forget(&self, entry: Entry) {
+        let Some(folder) = &self.folder else { return };
+        if let Entry::File(FileId::Piece(id)) = entry {
+            self.forget_packs_with(id).await;
+        }
+        let path = folder.join(name::of_entry(entry).as_ref());
+        let forget = move || own::open(&path).map(|file| fadvise(&file, 0, None, Advice::DontNeed));
+        _ = tokio::task::spawn_blocking(forget).await;
     }
 
     /// Whether a file is found intact at the first try. In a folder that takes little memory, however large it is. If it is

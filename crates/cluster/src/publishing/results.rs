@@ -77,7 +77,14 @@ impl Collector {
     }
 
     /// Once every host has sent its result, raises the outcome, unless the workers merely stopped at a checkpoint.
-    pub fn add(&mut self, context: &Arc<Context>, epoch: EpochId, host: HostId, result: HostResult) {
+    pub fn add(
+        &mut self,
+        context: &Arc<Context>,
+        node: &Node,
+        epoch: EpochId,
+        host: HostId,
+        result: HostResult,
+    ) {
         let Some(plan) = self.plan.as_ref().filter(|plan| plan.epoch == epoch) else { return };
         self.results.insert(host, result);
         if self.results.len() < plan.working().count() {
@@ -85,11 +92,11 @@ impl Collector {
             context.raise(Event::Collected(epoch, Outcome::Halted(bug)));
         } else if self.results.values().any(|result| !result.worker_result.ledgers.is_empty()) {
             tracing::info!("all hosts have sent their results");
+            let Some(inherited) = node.inherited_rows(epoch) else { return };
             // The host that has a spare may be sick.
-            let inherited = plan
-                .inherited_rows()
-                .iter()
-                .map(|at| (at.pieces, if at.is_in_store { Vec::new() } else { at.holders.clone() }));
+            let inherited = inherited
+                .into_iter()
+                .map(|at| (at.pieces, if at.is_in_store { Vec::new() } else { at.holders }));
             let new = self
                 .results
                 .iter()

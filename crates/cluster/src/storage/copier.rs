@@ -12,6 +12,7 @@ use warpsim_recovery::{Batch, Failure, Files, HostId, Input, Plan, Purpose, Tran
 use warpsim_store::FileId;
 
 use crate::context::Context;
+use crate::storage::shared_store::persist;
 use crate::storage::{hangs, packs, record_transfer, replication, spare_pieces};
 
 /// How many pieces are copied at once. Each spends most of its time waiting for a sync.
@@ -52,7 +53,8 @@ async fn copy_all(context: Arc<Context>, plan: Arc<Plan>, batch: Batch) {
         return;
     }
     let mut packed = BTreeSet::new();
-    if matches!(purpose, Purpose::Rows | Purpose::Kept) {
+    let are_rows_for_disk = context.shared.is_none() && matches!(purpose, Purpose::Rows | Purpose::Kept);
+    if are_rows_for_disk {
         let rows = transfers.iter().filter_map(|transfer| match transfer.files {
             Files::Rows(range) => Some((range, &transfer.from[..])),
             Files::Checkpoint(_) => None,
@@ -85,7 +87,7 @@ async fn copy_all(context: Arc<Context>, plan: Arc<Plan>, batch: Batch) {
     }
     tracing::info!(?purpose, transfers = transfers.len(), failed = failed.len(), "made copies");
     context.tell(Input::BatchDone(epoch, purpose, number, failed.into_iter().collect()));
-    if is_last && matches!(purpose, Purpose::Rows | Purpose::Kept) {
+    if is_last && are_rows_for_disk {
         _ = hangs::limit(context, "note which files it has", 0, context.disk.renew_kept_holdings()).await;
     }
 }
@@ -101,34 +103,43 @@ async fn copy(
     if purpose == Purpose::Spare {
         return spare_pieces::renew(context, plan, id).await;
     }
-    let (disk, file) = (&context.disk, replication::fetch(context, plan, id, from, None).await?);
-    match (purpose, id) {
-        (Purpose::Upload, _) => replication::replicate(context, &file, &[]).await?,
-        (Purpose::Kept, FileId::Checkpoint(id)) => {
-            let Some(commit) = whole_record(context, plan, id.checkpoint, from).await else {
-                return Ok(false);
-            };
-            // A listing that shows the file must mean that it is safe from pruning, and can be loaded.
-            let write = async {
-                disk.record_as_kept(&commit).await?;
-                disk.put(&file).await
-            };
-            replication::write(context, disk, &file, write).await?
+    let (file, mut record) = (replication::fetch(context, plan, id, from, None).await?, None);
+    if let FileId::Checkpoint(id) = id
+        && (purpose == Purpose::Kept || context.shared.is_some())
+    {
+        record = whole_record(context, plan, id.checkpoint, from).await;
+        if record.is_none() {
+            return Ok(false);
         }
-        _ => replication::write(context, disk, &file, disk.put(&file)).await?,
     }
-    Ok(true)
+    let place = context.shared.as_ref().unwrap_or(&context.disk);
+    // A listing that shows the file must mean that it is safe from pruning, and can be loaded.
+    let write = || async {
+        match &record {
+            Some(commit) if purpose == Purpose::Kept => place.record_as_kept(commit).await?,
+            Some(commit) => place.record(commit).await?,
+            None => {}
+        }
+        place.put(&file).await
+    };
+    let write = async { if place.is_shared() { persist(context, write).await } else { write().await } };
+    replication::write(context, place, &file, write).await.map(|()| true)
 }
 
-/// Looks on this host's disk, then on those of the checkpoint's `holders`, and then on all others.
+/// Looks on this host's disk and in the store, then on those of the checkpoint's `holders`, and then on all others.
 async fn whole_record(
     context: &Context,
     plan: &Plan,
     id: CheckpointId,
     holders: &[HostId],
 ) -> Option<Commit> {
-    let own = hangs::limit(context, "read a record", 0, context.disk.commit(id)).await;
-    let mut found = own.ok().and_then(Result::ok);
+    let mut found = None;
+    for place in [Some(&context.disk), context.shared.as_ref()] {
+        if let Some(place) = place.filter(|_| found.as_ref().is_none_or(Commit::is_abridged)) {
+            found =
+                hangs::limit(context, "read a record", 0, place.commit(id)).await.ok().and_then(Result::ok);
+        }
+    }
     let hosts = holders.iter().copied().chain(plan.members.iter().map(|member| member.host));
     for host in Vec::from_iter(hosts.filter(|&host| host != context.me)) {
         if found.as_ref().is_none_or(Commit::is_abridged) {

@@ -10,6 +10,7 @@ pub(crate) mod other_names;
 pub(crate) mod packs;
 pub(crate) mod record_transfer;
 pub(crate) mod replication;
+pub(crate) mod retries;
 pub(crate) mod rows;
 pub(crate) mod scrub;
 pub(crate) mod shared_store;

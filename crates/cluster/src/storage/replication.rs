@@ -68,18 +68,33 @@ pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failur
     Ok(())
 }
 
-/// Returns once a piece, or a file of the last checkpoint or of a kept one, has vanished from this host's disk. The next checkpoint may be
-/// far off, and a spare may never be sent one.
-pub(crate) async fn await_lost_files(context: &Context) -> Failure {
+/// Watches for files that have vanished or been passed over. The next checkpoint may be far off, and a spare may never be sent one.
+///
+/// It returns only for a piece, which no later checkpoint can do without, and only if that has other copies to be made again from.
+/// For a file of the last checkpoint or of a kept one, the epoch first takes a new checkpoint, since this may have been the only copy.
+pub(crate) async fn await_lost_files(context: &Context, plan: &Plan) -> Failure {
+    let has_other_copies = plan.members.len() > 1 && context.shared.is_none()
+        || plan.member(context.me).is_none_or(|me| me.workers == 0);
+    let store = context.shared.iter().filter(|_| plan.leader == context.me);
+    let mut places = Vec::from_iter(store.map(|it| (it, "--store".into())));
+    places.push((&context.disk, format!("the disk of {}", context.me)));
     loop {
-        tokio::time::sleep(timeouts::SCRUB).await;
-        if let Ok(Ok(true)) = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
+        _ = tokio::time::timeout(timeouts::SCRUB, context.scrub.has_passed_over.notified()).await;
+        if has_other_copies
+            && let Ok(Ok(true)) =
+                hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
         {
             return Failure::Transient(LOST_PIECES.into());
         }
-        let look = hangs::limit(context, "list its files", 0, context.disk.has_lost_checkpoint());
-        if let Ok(Ok(true)) = look.await {
-            return Failure::Transient("a file of a checkpoint has vanished from its disk".into());
+        for (store, name) in std::mem::take(&mut places) {
+            if let Ok(Ok(true)) =
+                hangs::limit(context, "list its files", 0, store.has_lost_checkpoint()).await
+            {
+                context.notice(format!("a file of a checkpoint has vanished from {name}, or can't be used"));
+                context.tell(Input::ListingOutdated);
+            } else {
+                places.push((store, name));
+            }
         }
     }
 }
@@ -107,29 +122,28 @@ pub(crate) async fn write_bytes(
     context.check_write(written.ok_or_else(|| Failure::Transient("it has lost its folder".into()))?)
 }
 
-/// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
-/// is removed.
+/// Reads a file, and passes it over if it is damaged or stays unreadable.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
+    read(context, store, id).await?.map_err(|error| pass_over(context, store, id, &error))
+}
+
+/// Only the inner error may be the file's fault.
+async fn read(context: &Context, store: &Store, id: FileId) -> Result<Result<DataFile, Error>, Failure> {
     let is_own_disk = std::ptr::eq(store, &context.disk);
     let read = || hangs::get(context, store, id);
-    let file = if is_own_disk { read().await } else { persist(context, read).await };
-    let error = match file {
-        Ok(file) => return Ok(file),
-        Err(error @ Error::Other(..)) if !is_own_disk => return Err(context.fail(error)),
-        Err(error @ Error::TooManyFiles(_)) => return Err(context.fail(error)),
-        Err(error) => error,
-    };
-    if let Error::Damaged(_) | Error::Unreadable(..) = error {
+    match if is_own_disk { read().await } else { persist(context, read).await } {
+        Err(error @ Error::Other(..)) if !is_own_disk => Err(context.fail(error)),
+        Err(error @ Error::TooManyFiles(_)) => Err(context.fail(error)),
+        file => Ok(file),
+    }
+}
+
+/// The next view change does not count on the file, unless it [can be read again](super::retries) by then.
+pub(crate) fn pass_over(context: &Context, store: &Store, id: FileId, error: &Error) -> Failure {
+    if store.pass_over(id, error) {
         context.notice(format!("{error}; another copy is used, or else it is computed again"));
-        store.pass_over(id);
     }
-    if let Error::Damaged(_) = error {
-        _ = hangs::limit(context, &format!("remove {}", store.name_of(id)), 0, store.remove([id])).await;
-        if is_own_disk {
-            _ = hangs::limit(context, "note which files it has", 0, store.renew_kept_holdings()).await;
-        }
-    }
-    Err(Failure::Transient(error.to_string()))
+    Failure::Transient(error.to_string())
 }
 
 /// Likewise from this host's disk. Other hosts may want parts of a file that `is_being_loaded`, so they share one read.
@@ -192,13 +206,23 @@ pub(crate) async fn fetch(
         file = get(context, &context.disk, id).await;
     }
     let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
-    match get(context, shared, id).await {
-        // Only the leader lists the store, so it must see the fault for itself. If it sees none, this host has it.
-        Err(Failure::Transient(why)) if plan.leader != context.me => {
-            bulk::ask(context, plan.leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
+    let error = match read(context, shared, id).await? {
+        Ok(file) => return Ok(file),
+        Err(error) => error,
+    };
+    // If a second host sees no fault, this one has it. Only the leader lists the store, so it must be one of the two.
+    let second = match plan.leader {
+        leader if leader != context.me => Some(leader),
+        _ => plan.witness().filter(|_| !matches!(error, Error::Missing(_))),
+    };
+    if let Some(second) = second {
+        match bulk::ask(context, second, Request::Check(id), &[]).await {
+            Ok(_) => return Err(Failure::Crashed(error.to_string())),
+            Err(failure) if second == plan.leader => return Err(failure),
+            Err(_) => {}
         }
-        file => file,
     }
+    Err(pass_over(context, shared, id, &error))
 }
 
 /// The epoch does not end if a host that sits out falls silent, so the wait for one has a limit. That doubles each time

@@ -1,5 +1,5 @@
 //! Reads this host's files again and again, and replaces those that have been damaged with other hosts' copies. The leader does
-//! the same for a shared store's pieces and records.
+//! the same for a shared store. A file that can't be replaced is passed over.
 //!
 //! A piece is not otherwise read until the tables are merged, so its copies could rot one by one, unnoticed.
 
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_recovery::{Failure, HostId, timeouts};
@@ -16,7 +17,7 @@ use crate::bulk;
 use crate::bulk::Request;
 use crate::context::{Context, offload};
 use crate::storage::shared_store::persist;
-use crate::storage::{hangs, packs, record_transfer, replication};
+use crate::storage::{hangs, packs, record_transfer, replication, retries};
 
 /// How much is read at most, once the head start is over.
 const BYTES_A_SECOND: f64 = (8 << 20) as f64;
@@ -33,6 +34,8 @@ struct Scrubber<'a> {
     donor: Option<HostId>,
     /// The files that no host had a sound copy of.
     given_up: BTreeSet<Entry>,
+    /// The pieces that could not be read in the last pass.
+    suspects: BTreeSet<Entry>,
 }
 
 enum SoundCopy {
@@ -49,10 +52,11 @@ pub(crate) async fn await_head_start(context: &Context) {
 
 /// Works for as long as the host does.
 pub(crate) async fn run(context: Arc<Context>) {
-    tokio::join!(scrub_disk(&context), scrub_shared_store(&context), packs::merge(&context));
+    let stores = [&context.disk].into_iter().chain(&context.shared);
+    let retries = join_all(stores.map(|store| retries::run(&context, store, BYTES_A_SECOND)));
+    tokio::join!(scrub_disk(&context), scrub_shared_store(&context), retries, packs::merge(&context));
 }
 
-/// Checkpoint files are left out. They have no other copy, and each commit replaces them.
 async fn scrub_shared_store(context: &Context) {
     let Some(store) = &context.shared else { return };
     let mut scrubber = Scrubber::new(context, store);
@@ -61,7 +65,7 @@ async fn scrub_shared_store(context: &Context) {
         sleep(timeouts::SCRUB).await;
         let entries = if leads() { store.entries().await.unwrap_or_default() } else { Vec::new() };
         for entry in entries {
-            if leads() && !matches!(entry, Entry::File(FileId::Checkpoint(_))) {
+            if leads() {
                 pause_after(scrubber.check(entry).await.max(LEAST_BYTES)).await;
             }
         }
@@ -95,7 +99,7 @@ async fn scrub_disk(context: &Context) {
 
 impl<'a> Scrubber<'a> {
     fn new(context: &'a Context, store: &'a Store) -> Self {
-        Self { context, store, donor: None, given_up: BTreeSet::new() }
+        Self { context, store, donor: None, given_up: BTreeSet::new(), suspects: BTreeSet::new() }
     }
 
     fn is_of_disk(&self) -> bool {
@@ -105,17 +109,16 @@ impl<'a> Scrubber<'a> {
     /// Reads a file, and mends it if need be. Returns its size.
     async fn check(&mut self, entry: Entry) -> u64 {
         let (context, store) = (self.context, self.store);
-        if self.given_up.contains(&entry) {
+        if self.given_up.contains(&entry) && store.passes_over(entry) {
             return 0;
         }
         let task = format!("read {}", store.name_of(entry));
         let size = hangs::limit(context, &task, 0, store.size_of(entry)).await.unwrap_or(0);
-        let read = async { if store.is_intact(entry).await { Ok(()) } else { store.check(entry).await } };
-        match hangs::limit(context, &task, size, read).await {
+        match hangs::limit(context, &task, size, store.reread(entry)).await {
             Ok(Err(error @ (Error::Damaged(_) | Error::Unreadable(..)))) => self.mend(entry, error).await,
             Err(hung) => self.mend(entry, Error::Unreadable(store.name_of(entry), hung.into())).await,
             // It is sound, or has been pruned, or is not to blame.
-            Ok(_) => {}
+            Ok(_) => _ = self.suspects.remove(&entry),
         }
         size
     }
@@ -143,23 +146,28 @@ impl<'a> Scrubber<'a> {
             }
             Ok(None) | Err(_) => false,
         };
-        match (entry, &error, copy) {
-            _ if written => {
-                let whose = if context.shared.is_none() { "another host's" } else { "a sound" };
-                context.notice(format!("{error}; it has been replaced with {whose} copy"))
+        if written {
+            self.suspects.remove(&entry);
+            let whose = if context.shared.is_none() { "another host's" } else { "a sound" };
+            return context.notice(format!("{error}; it has been replaced with {whose} copy"));
+        }
+        let is_last_copy = matches!(copy, Ok(None));
+        match (entry, &error) {
+            // Without it the run goes back to before the piece, so its fault first gets time to pass.
+            (Entry::File(FileId::Piece(_)), Error::Unreadable(..)) if self.suspects.insert(entry) => {}
+            (Entry::File(id), _) => {
+                replication::pass_over(context, store, id, &error);
+                context.scrub.has_passed_over.notify_one();
             }
-            // It is removed, and the next checkpoint misses it if it is a piece.
-            (Entry::File(id), Error::Damaged(_), _) => _ = replication::get(context, store, id).await,
-            (Entry::Record(checkpoint), Error::Damaged(_), Ok(None)) => {
+            (Entry::Record(checkpoint), Error::Damaged(_)) if is_last_copy => {
                 context
                     .notice(format!("{error}; no host has a sound copy, so a later record takes its place"));
-                self.given_up.insert(entry);
+                store.pass_over(entry, &error);
                 store.discard_record(checkpoint).await;
             }
-            // It may be intact, and the only copy.
-            (_, _, Ok(None)) => _ = self.given_up.insert(entry),
-            _ => {}
+            (Entry::Record(_), _) => _ = store.pass_over(entry, &error),
         }
+        self.given_up.extend(is_last_copy.then_some(entry));
     }
 
     /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked, or had too little.

@@ -165,6 +165,7 @@ async fn look_for(
 ) -> Result<(), Failure> {
     let files = persist(context, || store.checkpoint_files()).await.map_err(|error| context.fail(error))?;
     let files = files.iter().filter(|file| file.checkpoint == commit.checkpoint);
+    store.expect(files.clone().copied().filter(|_| plan.leader == context.me));
     let (ranks, writers) = (BTreeSet::from_iter(files.map(|file| file.rank)), plan.working().zip(0..));
     let unseen = Vec::from_iter(writers.filter(|(_, rank)| !ranks.contains(rank)).map(|(it, _)| it.host));
     let others = plan.working().filter(|member| member.host != context.me).count();

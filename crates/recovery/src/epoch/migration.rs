@@ -21,6 +21,17 @@ impl Epoch {
         self.migration = Some(Migration { decided: now, deadline: Duration::MAX });
     }
 
+    /// Ends the epoch if the disks are not as its plan took them to be. The checkpoint that comes first takes the place of any that has
+    /// lost a file, and the next plan may find the one that is being computed again.
+    pub fn consider_planning_afresh(&mut self, followers: &Followers, now: Duration) {
+        let has_changed = |host| followers.get(&host).is_some_and(|it| it.status.is_listing_outdated);
+        if self.migration.is_none()
+            && (self.keeper.may_have_found_more() || self.attendance.hosts().any(has_changed))
+        {
+            self.end_at_next_checkpoint(now);
+        }
+    }
+
     /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it. Returns how the work is to
     /// be shared from now on, if that is the reason.
     pub fn consider_migration(

@@ -361,7 +361,7 @@ impl Epoch {
         // A launcher keeps lines in order by itself. But commits must not come faster than their leases from a store or an etcd.
         let is_strict = config.needs_leases() || config.shared_store || self.lacks_lease.is_some();
         let needed = if is_strict { Printed::All } else { Printed::Resumed };
-        let commit = self.uncommitted(config).filter(|_| !self.keeper.holds_up_commits());
+        let commit = self.uncommitted(config).filter(|_| self.keeper.may_commit());
         commit.filter(|_| self.printed >= needed && !self.awaits_leases)
     }
 

@@ -52,7 +52,8 @@ impl Leader {
             return;
         }
         let hosts = || self.followers.keys().copied();
-        let free = || hosts().filter(|&host| !self.evictions.is_quarantined(host));
+        let free =
+            || hosts().filter(|&it| !self.evictions.is_quarantined(it) && !self.evictions.is_leaving(it));
         let dispensable = Vec::from_iter(hosts().filter(|&host| self.evictions.is_dispensable(host)));
         if !cx.config.can_commit(free()) && cx.config.can_commit(free().chain(dispensable.iter().copied())) {
             dispensable.into_iter().for_each(|host| self.evictions.release(host, cx.out.age));

@@ -1,5 +1,5 @@
 //! Hosts that are to leave. The epoch ends at its next checkpoint, and in the next one they only serve their files. They are
-//! let go once that has recorded a checkpoint, and the [keeper](crate::keeper) has no more use for their files.
+//! let go once that has recorded a checkpoint, and the [keeper](crate::keeper) has seen that all is safe without them.
 
 use super::{Leader, Phase};
 use crate::context::Context;
@@ -42,21 +42,10 @@ impl Leader {
     /// Lets those go that the epoch can do without. The keeper must have seen that they are leaving.
     pub(super) fn let_hosts_go(&self, cx: &mut Context) {
         let Phase::Epoch(epoch) = &self.phase else { return };
-        // Listed hosts that are still to come may make up the copies.
-        let has_all_copies = || {
-            epoch.is_durable()
-                || cx
-                    .config
-                    .hosts()
-                    .all(|host| epoch.attendance.counts(host) || self.evictions.contains(host))
-        };
-        if epoch.recorded.is_some()
-            && !epoch.is_recomputing()
-            && !self.are_all_leaving(cx.config)
-            && has_all_copies()
-        {
-            for (host, _) in
-                self.leavers().filter(|&(host, _)| !epoch.plan.needs(host) && !epoch.keeper.needs(host))
+        if !self.are_all_leaving(cx.config) {
+            for (host, _) in self
+                .leavers()
+                .filter(|&(host, _)| !epoch.plan.needs(host) && epoch.keeper.can_do_without(host))
             {
                 cx.out.send(host, Body::Finished(Ending::Left(true)));
             }

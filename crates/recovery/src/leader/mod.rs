@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::Sharing;
+use warpsim_catalog::{EpochId, PieceLocation};
 use warpsim_partition::Scaling;
 
 use crate::authority::{HoldupNotice, Session};
@@ -111,6 +112,12 @@ impl Leader {
     /// Whether any host has a line to print.
     pub fn awaits_lines(&self) -> bool {
         matches!(&self.phase, Phase::Epoch(epoch) if epoch.awaits_lines())
+    }
+
+    /// Where the rows are that this epoch has inherited, if it is under way.
+    pub fn inherited_rows(&self, of: EpochId) -> Option<Vec<PieceLocation>> {
+        let Phase::Epoch(epoch) = &self.phase else { return None };
+        (epoch.plan.epoch == of).then(|| epoch.keeper.inherited_rows(&epoch.plan))
     }
 
     /// What [`Config::size`] is to be. It falls only at a commit, when no host that has gone can still print.
@@ -221,8 +228,8 @@ impl Leader {
                 view.advance(&self.followers, &self.evictions, &self.authority, cx).map_err(Ending::Failed)?
             && view.check_until(&self.followers, &self.authority, cx).map_err(Ending::Refused)?
         {
-            let mut keeper = Keeper::new(cx.now, &plan, &view.store.take().unwrap_or_default(), cx.config);
-            keeper.read_listings(&self.followers, &self.evictions);
+            let store = view.store.take().unwrap_or_default();
+            let keeper = Keeper::new(&plan, &store, &self.followers, &self.evictions, cx);
             self.start_epoch(plan, keeper, cx);
         }
         Ok(())

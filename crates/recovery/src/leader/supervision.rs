@@ -84,6 +84,7 @@ impl Leader {
             epoch.request_checkpoint(cx);
         }
         if is_review {
+            epoch.consider_planning_afresh(&self.followers, cx.now);
             self.let_hosts_go(cx);
         }
         self.consider_leaving(cx)

@@ -3,15 +3,17 @@
 use warpsim_catalog::{Inventory, Retention};
 use warpsim_model::Time;
 
+use crate::Action;
 use crate::batch::Progress;
 use crate::message::{Heartbeat, Work};
 use crate::outbox::Outbox;
-use crate::{Action, Config};
 
 #[derive(Default)]
 pub(crate) struct Holder {
     /// No later checkpoint on this disk has been committed: the epochs that took them could not, as long as this host was in them.
-    may_be_committed: Time,
+    /// The disk remembers it for the next start.
+    may_be_committed: Option<Time>,
+    pub is_listing_outdated: bool,
     /// The time of the latest file in its last listing.
     latest_file: Time,
     /// What it last pruned by, as the keeper sent it.
@@ -19,17 +21,14 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
-    pub fn new(config: &Config) -> Self {
-        Self { may_be_committed: config.floor, ..Self::default() }
-    }
-
     pub fn note_listing(&mut self, inventory: &Inventory) {
+        self.may_be_committed.get_or_insert(inventory.uncommitted_after.unwrap_or(inventory.recorded));
         self.latest_file = inventory.files.iter().map(|file| file.checkpoint.time).max().unwrap_or_default();
     }
 
     /// Takes note that its epoch may commit any checkpoint up to this time.
     pub fn note_may_commit(&mut self, time: Time) {
-        self.may_be_committed = self.may_be_committed.max(time);
+        self.may_be_committed = self.may_be_committed.max(Some(time));
     }
 
     pub fn obey(&mut self, heartbeat: &Heartbeat, work: &mut Work, may_prune: bool, out: &mut Outbox) {
@@ -41,7 +40,8 @@ impl Holder {
         }
         if let Some(retention) = heartbeat.retention.filter(|&it| may_prune && self.would_gain(it)) {
             self.pruned = Some(retention);
-            out.act(Action::Prune(Retention { may_be_committed: self.may_be_committed, ..retention }));
+            let may_be_committed = self.may_be_committed.unwrap_or(Time::MAX);
+            out.act(Action::Prune(Retention { may_be_committed, ..retention }));
         }
     }
 

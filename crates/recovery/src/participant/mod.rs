@@ -109,12 +109,7 @@ enum Resumption {
 
 impl Participant {
     pub fn new(config: &Config) -> Self {
-        Self {
-            voter: Voter::new(config),
-            floor: config.floor,
-            holder: Holder::new(config),
-            ..Self::default()
-        }
+        Self { voter: Voter::new(config), floor: config.floor, ..Self::default() }
     }
 
     pub fn status(&self, now: Duration, config: &Config) -> Status {
@@ -148,6 +143,7 @@ impl Participant {
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
+            is_listing_outdated: self.holder.is_listing_outdated,
             without_epoch: now - self.epoch_seen_at,
             used: self.used,
             measurements,
@@ -218,6 +214,7 @@ impl Participant {
     pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
         if self.listings.len() < MOST_LISTINGS {
             self.listings.push((epoch, now));
+            self.holder.is_listing_outdated = false;
             out.act(Action::ListDisk(epoch));
         }
     }
@@ -249,11 +246,14 @@ impl Participant {
                 self.strain /= 2;
             }
         }
+        // A host that sits out only has to list its disk again.
+        let sits_out = orders.stage != Stage::ViewChange && heartbeat.participation == Participation::None;
+        let lists_again = sits_out && self.holder.is_listing_outdated;
         match &self.activity {
-            Activity::Working(epoch, _) if *epoch == orders.epoch => {
+            Activity::Working(epoch, _) if *epoch == orders.epoch && !lists_again => {
                 self.follow_epoch(now, heartbeat, config, out)
             }
-            Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
+            Activity::Listed(epoch, ..) if *epoch == orders.epoch && !lists_again => {
                 let had_plan = self.next_plan.value().is_some();
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
                 if let Some(plan) = self.next_plan.value().filter(|_| !had_plan && orders.is_relayed) {
@@ -292,7 +292,10 @@ impl Participant {
                     self.recent_view_changes += 1;
                     self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
                 }
-                if orders.stage == Stage::ViewChange || heartbeat.participation == Participation::Invited {
+                if orders.stage == Stage::ViewChange
+                    || heartbeat.participation == Participation::Invited
+                    || sits_out && (lists_again || self.voter.knowledge.is_leaving)
+                {
                     self.activity = Activity::Listing(orders.epoch);
                     self.list_disk(now, orders.epoch, out);
                 }
@@ -516,6 +519,7 @@ impl Participant {
                 self.used = used;
                 self.crowding.note_wait(out.lease.clock, waited);
             }
+            (Input::ListingOutdated, _) => self.holder.is_listing_outdated = true,
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {

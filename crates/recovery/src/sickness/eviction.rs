@@ -85,7 +85,11 @@ impl Evictions {
     }
 
     pub fn evicted(&self) -> Vec<HostId> {
-        self.0.keys().copied().filter(|&host| self.penalty(host) == Some(Penalty::Evicted)).collect()
+        self.with(Penalty::Evicted).collect()
+    }
+
+    pub fn with(&self, penalty: Penalty) -> impl Iterator<Item = HostId> {
+        self.0.iter().filter(move |(_, record)| record.penalty == Some(penalty)).map(|(&host, _)| host)
     }
 
     pub fn forgive(&mut self, host: HostId) {

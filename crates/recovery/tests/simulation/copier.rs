@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use warpsim_recovery::{Batch, Failure, Files, HostId, Input, Purpose, Transfer, timeouts};
 
-use crate::machine::Sickness;
+use crate::machine::{Disk, Sickness};
 use crate::world::World;
 
 pub struct Copying {
@@ -68,40 +68,35 @@ impl World {
         let answers =
             |&from: &HostId| self.gets_answers(host, from) && !self.suffers(from, Sickness::DiskHangs);
         let sources = Vec::from_iter(from.iter().copied().filter(answers));
+        let is_read = |disk: &mut Disk| match files {
+            Files::Rows(rows) => disk.read_rows(*rows),
+            Files::Checkpoint(file) => disk.read(file),
+        };
+        if !sources.iter().any(|at| is_read(&mut self.machines[at.index()].disk)) && !is_read(&mut self.store)
+        {
+            return false;
+        }
+        let is_for_store = self.setup.has_store && purpose.is_for_store();
+        let mut record = None;
+        if let Files::Checkpoint(file) = files
+            && (purpose == Purpose::Kept || is_for_store)
+        {
+            let hosts = self.hosts().filter(|&at| self.gets_answers(host, at));
+            let disks = hosts.map(|at| &self.machines[at.index()].disk).chain([&self.store]);
+            record =
+                disks.filter(|it| !it.fails_reads).find_map(|it| it.commits.get(&file.checkpoint)?.clone());
+            if record.is_none() {
+                return false;
+            }
+        }
+        let place = if is_for_store { &mut self.store } else { &mut self.machines[host.index()].disk };
+        if let Some(commit) = record {
+            place.kept.extend((purpose == Purpose::Kept).then_some(commit.checkpoint.epoch));
+            place.commits.insert(commit.checkpoint, Some(commit));
+        }
         match *files {
-            Files::Rows(rows) => {
-                let disks = sources.iter().map(|at| &self.machines[at.index()].disk);
-                if !disks
-                    .chain([&self.store])
-                    .any(|place| rows.ids().all(|piece| place.pieces.contains(&piece)))
-                {
-                    return false;
-                }
-                let place = if purpose == Purpose::Upload {
-                    &mut self.store
-                } else {
-                    &mut self.machines[host.index()].disk
-                };
-                place.pieces.extend(rows.ids());
-            }
-            Files::Checkpoint(file) => {
-                if !sources.iter().any(|at| self.machines[at.index()].disk.read(&file)) {
-                    return false;
-                }
-                if purpose == Purpose::Kept {
-                    let record =
-                        |at: HostId| self.machines[at.index()].disk.commits.get(&file.checkpoint)?.clone();
-                    let Some(commit) =
-                        self.hosts().filter(|&at| self.gets_answers(host, at)).find_map(record)
-                    else {
-                        return false;
-                    };
-                    let disk = &mut self.machines[host.index()].disk;
-                    disk.kept.insert(file.checkpoint.epoch);
-                    disk.commits.insert(file.checkpoint, Some(commit));
-                }
-                self.machines[host.index()].disk.files.insert(file, true);
-            }
+            Files::Rows(rows) => place.pieces.extend(rows.ids()),
+            Files::Checkpoint(file) => place.write(file),
         }
         true
     }

@@ -23,6 +23,7 @@ impl World {
         self.log(format_args!("{host} crashes"));
         self.end_printing(host);
         let machine = &mut self.machines[host.index()];
+        (machine.disk.passed_over, machine.disk.passes_over_pieces) = Default::default();
         let in_hand = machine.process.take().and_then(|mut process| process.disk_queue.pop_front());
         if let Some(DiskTask::Write(file, false)) = in_hand {
             machine.disk.files.entry(file).or_insert(false);
@@ -77,6 +78,16 @@ impl World {
         self.log(format_args!("the last {count} records are damaged"));
         for disk in self.machines.iter_mut().map(|machine| &mut machine.disk).chain([&mut self.store]) {
             disk.commits.values_mut().rev().take(count).for_each(|record| *record = None);
+        }
+    }
+
+    /// Reads that have been failing work again.
+    pub fn mend_reads(&mut self) {
+        let has_store_changed = self.store.mend_reads();
+        for host in self.hosts() {
+            if self.machines[host.index()].disk.mend_reads() || has_store_changed {
+                self.tell(host, Input::ListingOutdated);
+            }
         }
     }
 

@@ -235,6 +235,22 @@ fn epochs_that_can_commit_nothing_leave_the_last_commit_and_fill_no_disk() {
 }
 
 #[test]
+fn hosts_that_restart_while_nothing_can_be_committed_leave_the_last_commit_and_fill_no_disk() {
+    for restarted in [&hosts([2])[..], &hosts([0, 1, 2])] {
+        let mut world = with_rows(Setup { has_site_etcd: true, ..Setup::of(3) });
+        world.is_etcd_down = true;
+        world.run_for(2 * SECOND);
+        let last = world.announced().last().unwrap().checkpoint;
+        for _ in 0..10 {
+            restarted.iter().for_each(|&host| world.crash(host));
+            world.boot_all();
+            world.run_for(8 * SECOND);
+        }
+        assert!(world.most_checkpoints(world.hosts()) <= 8 && !world.lacks_copies(last));
+    }
+}
+
+#[test]
 fn checkpoints_that_are_never_recorded_fill_no_disk() {
     let mut world = with_rows(Setup::of(5));
     let records = world.promises.records.len();

@@ -1,10 +1,10 @@
-//! A launcher: it records each commit. It drops no line here, since none may need to be dropped.
+//! A launcher: it records each commit. Unless a test says otherwise it drops no line here, since none may need to be dropped.
 
 use std::collections::BTreeSet;
 
 use warpsim_catalog::RunId;
 use warpsim_model::Time;
-use warpsim_recovery::{HostId, Input, RosterVersion};
+use warpsim_recovery::{Action, Announcement, HostId, Input, RosterVersion};
 
 use crate::world::{Starter, World};
 
@@ -18,12 +18,26 @@ pub struct Launcher {
     /// The folders that have an id.
     used_folders: BTreeSet<u64>,
     has_caught_up: bool,
+    /// Whether it drops the lines that are below its record. An edit may make a majority of hosts that have been cut off.
+    pub drops_late_lines: bool,
     pub roster: RosterVersion,
     /// The hosts that it can neither hear nor tell anything.
     pub lost_logins: BTreeSet<HostId>,
 }
 
 impl Launcher {
+    pub fn drops(&self, action: &Action) -> bool {
+        let time = match action {
+            Action::Announce(line) | Action::AnnounceOrDrop(line, _) => match line {
+                Announcement::Commit(commit) => commit.time(),
+                Announcement::Resumed(time) => *time,
+                _ => return false,
+            },
+            _ => return false,
+        };
+        self.drops_late_lines && time < self.record
+    }
+
     pub fn run(&self) -> RunId {
         RunId((self.folder + 1) << 32)
     }

@@ -101,7 +101,8 @@ fn a_recovery_gets_through_with_as_many_rows_as_a_thousand_epochs_of_a_hundred_h
         world.boot_all();
         assert!(world.commits_within(200 * SECOND), "{hosts} hosts commit nothing");
         let plan = world.last_plan();
-        assert_eq!((plan.members.len(), plan.inherited_rows().len(), plan.lost()), (hosts, rows.len(), None));
+        let inherited = &plan.origin.as_ref().unwrap().commit.rows;
+        assert_eq!((plan.members.len(), inherited.len(), plan.lost()), (hosts, rows.len(), None));
         assert_eq!(world.promises.plans.len(), epochs + 1);
     }
 }

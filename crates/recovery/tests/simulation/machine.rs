@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_catalog::{
-    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention, RunId,
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention, RunId, Unread,
 };
 use warpsim_model::Time;
 use warpsim_recovery::{AuthorityKind, HostId, Input, Mark, Memory, Node, Note, Plan};
@@ -104,11 +104,17 @@ pub enum DiskTask {
 pub struct Disk {
     /// Each checkpoint file, and whether it is intact.
     pub files: BTreeMap<CheckpointFileId, bool>,
+    /// Whether every read fails for now.
+    pub fails_reads: bool,
+    /// The files that have failed, and whether the pieces have. They are left out of listings.
+    pub passed_over: BTreeSet<CheckpointFileId>,
+    pub passes_over_pieces: bool,
     /// Each record, unless it is damaged.
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub pieces: BTreeSet<PieceId>,
     pub kept: BTreeSet<EpochId>,
     pub has_joined: bool,
+    pub uncommitted_after: Option<Time>,
     /// The times that leaders have marked in the store, each with its author.
     pub marks: BTreeSet<(Time, u64)>,
     /// Whether it refuses to remove them.
@@ -125,13 +131,20 @@ impl Disk {
     pub fn inventory(&self) -> Inventory {
         let latest = self.commits.values().flatten().next_back();
         let loadable = self.checkpoints().into_iter().filter_map(|id| self.commits.get(&id)?.as_ref());
+        let is_unread = |id: &_| self.commits.get(id).is_some_and(|it| it.is_none() || self.fails_reads);
         Inventory {
-            files: self.files.keys().copied().collect(),
+            files: self.files.keys().filter(|file| !self.passed_over.contains(file)).copied().collect(),
             kept: self.kept.iter().copied().collect(),
-            rows: PieceRange::covering(&self.pieces),
-            commits: loadable.chain(latest).cloned().collect(),
+            rows: if self.passes_over_pieces { Vec::new() } else { PieceRange::covering(&self.pieces) },
+            commits: loadable.chain(latest).filter(|_| !self.fails_reads).cloned().collect(),
             recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
             has_joined: self.has_joined,
+            unread: Unread {
+                files: self.files.keys().filter(|file| self.passed_over.contains(file)).copied().collect(),
+                rows: if self.passes_over_pieces { PieceRange::covering(&self.pieces) } else { Vec::new() },
+                records: self.checkpoints().into_iter().filter(is_unread).collect(),
+            },
+            uncommitted_after: self.uncommitted_after,
         }
     }
 
@@ -144,12 +157,29 @@ impl Disk {
         self.files.retain(|file, _| is_wanted(file.checkpoint) || self.kept.contains(&file.checkpoint.epoch));
     }
 
-    /// Whether the file can be read. A damaged one is found out, and removed.
+    pub fn write(&mut self, file: CheckpointFileId) {
+        self.files.insert(file, true);
+        self.passed_over.remove(&file);
+    }
+
+    /// Whether the file can be read. One that fails is passed over.
     pub fn read(&mut self, file: &CheckpointFileId) -> bool {
-        if self.files.get(file) == Some(&false) {
-            self.files.remove(file);
-        }
-        self.files.contains_key(file)
+        let is_read = self.files.get(file).map(|&is_intact| is_intact && !self.fails_reads);
+        self.passed_over.extend((is_read == Some(false)).then_some(file));
+        is_read == Some(true)
+    }
+
+    pub fn read_rows(&mut self, rows: PieceRange) -> bool {
+        let has_all = rows.ids().all(|piece| self.pieces.contains(&piece));
+        self.passes_over_pieces |= has_all && self.fails_reads;
+        has_all && !self.fails_reads
+    }
+
+    /// Reads work again, and what was passed over is tried again. Returns whether they had failed.
+    pub fn mend_reads(&mut self) -> bool {
+        self.passed_over.retain(|file| self.files.get(file) == Some(&false));
+        self.passes_over_pieces = false;
+        std::mem::take(&mut self.fails_reads)
     }
 }
 

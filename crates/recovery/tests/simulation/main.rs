@@ -12,6 +12,7 @@ mod etcd;
 mod faults;
 mod floors;
 mod forks;
+mod hand_overs;
 mod histories;
 mod keeper;
 mod late_lines;

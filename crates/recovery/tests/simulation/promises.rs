@@ -155,21 +155,24 @@ impl Promises {
         );
     }
 
-    /// In the store, or else on three machines in two racks, as far as the run has this many.
+    /// In the store, or else far enough apart on listed hosts.
     pub fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
-        let Some(holders) = holders else { return false };
-        let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
-        let listed = (0..).zip(&self.locations).filter(|(host, _)| !self.unlisted.contains(&HostId(*host)));
-        let listed = Vec::from_iter(listed.map(|(_, &at)| at));
+        let listed = (0..self.locations.len() as u32).map(HostId).filter(|it| !self.unlisted.contains(it));
+        holders.is_some_and(|holders| match self.has_store {
+            true => holders.contains(&None),
+            false => self.is_spread_among(holders, &listed.collect()),
+        })
+    }
+
+    /// On three machines of these hosts in two racks, as far as they have this many.
+    pub fn is_spread_among(&self, holders: &BTreeSet<Option<HostId>>, hosts: &BTreeSet<HostId>) -> bool {
+        let held = hosts.iter().filter(|&&host| holders.contains(&Some(host)));
+        let held = Vec::from_iter(held.map(|host| self.locations[host.index()]));
+        let all = Vec::from_iter(hosts.iter().map(|host| self.locations[host.index()]));
         let spans = |part: fn(&Location) -> Option<HostId>, least: usize| {
             let count = |locations: &[Location]| BTreeSet::from_iter(locations.iter().map(part)).len();
-            count(&held) >= count(&listed).min(least)
+            count(&held) >= count(&all).min(least)
         };
-        match self.has_store {
-            true => holders.contains(&None),
-            false => {
-                held.len() >= listed.len().min(3) && spans(|at| Some(at.machine), 3) && spans(|at| at.rack, 2)
-            }
-        }
+        held.len() >= all.len().min(3) && spans(|at| Some(at.machine), 3) && spans(|at| at.rack, 2)
     }
 }

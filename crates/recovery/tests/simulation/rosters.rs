@@ -77,7 +77,7 @@ fn a_guest_hears_from_the_hosts_of_a_machine_that_is_added() {
 fn a_member_says_why_it_refuses_a_plan_and_the_others_go_on_without_it() {
     let mut world = with_guests(1, 4, launched(5));
     world.boot(HostId(3));
-    world.guests.clear();
+    (world.guests, world.promises.unlisted) = Default::default();
     world.boot_all();
     assert!(world.commits_again_within(20 * SECOND) && world.has_said("host 3 refuses the plan"));
 }

@@ -452,7 +452,7 @@ impl World {
             }
             DiskTask::Write(file, is_shared) => {
                 let (owner, place) = places.swap_remove(is_shared.into());
-                place.files.insert(file, true);
+                place.write(file);
                 self.promises.files.entry((file.checkpoint, file.rank)).or_default().insert(owner);
             }
             DiskTask::Record(commit, is_shared) => {
@@ -467,6 +467,7 @@ impl World {
                 places[0].1.kept.extend(retention.last_two[0].map(|previous| previous.epoch))
             }
             DiskTask::Prune(retention, plan) => {
+                places[0].1.uncommitted_after = retention.uncommitted_after();
                 places[0].1.prune(|checkpoint| retention.keeps(checkpoint));
                 if let Some(plan) = plan {
                     places[1].1.prune(|it| retention.in_shared_store().keeps(it) || !plan.token.covers(it));
@@ -545,7 +546,8 @@ impl World {
         let has_etcd = self.process(host).unwrap().authority == AuthorityKind::Etcd;
         let arrival = self.now + self.latency();
         // A launcher shows only the leader's lines.
-        let is_unheard = plan.as_ref().is_some_and(|plan| self.launcher.lost_logins.contains(&plan.leader));
+        let is_unheard = plan.as_ref().is_some_and(|plan| self.launcher.lost_logins.contains(&plan.leader))
+            || self.launcher.drops(&action);
         let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}

@@ -120,7 +120,7 @@ mod tests {
         assert!(is_noted().await);
         store.remove([piece.id()]).await.unwrap();
         assert!(is_noted().await);
-        store.pass_over(piece.id());
+        store.pass_over(piece.id(), &Error::Damaged(String::new()));
         assert!(!is_noted().await);
     }
 }

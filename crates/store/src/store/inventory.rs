@@ -2,21 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
+use warpsim_model::Time;
 
 use super::{Store, lock};
-use crate::{Error, FileId, checksum, name};
+use crate::{Entry, Error, FileId, checksum, name};
 
 const COPIES_AT_ONCE: usize = 8;
 
 impl Store {
-    /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
-    pub fn pass_over(&self, id: FileId) {
-        lock(&self.passed_over).insert(id);
-    }
-
     /// The checkpoint files that are here.
     pub async fn checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
         let files = self.list(name::CHECKPOINTS, name::to_checkpoint_file).await?;
@@ -28,10 +25,20 @@ impl Store {
         Ok(self.usable(self.list_pieces().await?, FileId::Piece))
     }
 
-    pub(super) fn usable<T: Copy + Ord>(&self, mut listed: BTreeSet<T>, id: fn(T) -> FileId) -> BTreeSet<T> {
-        let passed_over = lock(&self.passed_over);
-        listed.retain(|&file| !passed_over.contains(&id(file)));
-        listed
+    /// Its pieces and checkpoint files, even those that are passed over as damaged.
+    pub(crate) async fn readable_files(
+        &self,
+    ) -> Result<(BTreeSet<PieceId>, BTreeSet<CheckpointFileId>), Error> {
+        Ok((self.readable(self.list_pieces().await?, FileId::Piece), self.readable_checkpoint_files().await?))
+    }
+
+    async fn readable_checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        Ok(self.readable(self.list(name::CHECKPOINTS, name::to_checkpoint_file).await?, FileId::Checkpoint))
+    }
+
+    /// Takes note of files that others have written here, so that it notices if one is [lost](Self::has_lost_checkpoint).
+    pub fn expect(&self, files: impl IntoIterator<Item = CheckpointFileId>) {
+        lock(&self.expected_files).extend(files);
     }
 
     /// Whether any piece is gone that the last [inventory](Self::inventory) listed, or that was written since.
@@ -56,13 +63,15 @@ impl Store {
     pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
         let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
         std::mem::take(&mut lock(&self.packs).unread).into_iter().for_each(&mut damaged);
-        let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
+        let unread = self.unread(&BTreeSet::new()).files;
+        let loadable: BTreeSet<_> = files.iter().chain(&unread).map(|file| file.checkpoint).collect();
         let epochs = loadable.iter().map(|checkpoint| checkpoint.epoch).collect();
         let mut inventory = Inventory {
             kept: self.list(name::KEPT, name::to_epoch).await?.intersection(&epochs).copied().collect(),
             files: files.into_iter().collect(),
             rows: PieceRange::covering(&pieces),
             has_joined: self.has(&name::JOINED.into()).await?,
+            uncommitted_after: self.uncommitted_after().await,
             ..Inventory::default()
         };
         *lock(&self.expected_pieces) = pieces;
@@ -70,14 +79,19 @@ impl Store {
             inventory.recorded = inventory.recorded.max(checkpoint.time);
             if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
-                    Ok(commit) => inventory.commits.push(commit),
+                    Ok(commit) => {
+                        self.readmit(Entry::Record(checkpoint));
+                        inventory.commits.push(commit)
+                    }
                     Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => {
+                        self.pass_over(Entry::Record(checkpoint), &error);
                         damaged(error)
                     }
                     Err(error) => return Err(error),
                 }
             }
         }
+        inventory.unread = self.unread(&loadable);
         lock(&self.kept_epochs).extend(&inventory.kept);
         *lock(&self.expected_files) = inventory.files.iter().copied().collect();
         self.expect_none_before(inventory.recorded);
@@ -108,7 +122,21 @@ impl Store {
     /// do commit records, for `warpsim verify`. But a long record is abridged: it lists the rows of every epoch so far,
     /// and one of those for each commit would fill the disk.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
-        self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
+        let pruned = self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await;
+        let (time, path) = (retention.uncommitted_after(), name::UNCOMMITTED.into());
+        if lock(&self.records).uncommitted_after.replace(time) != Some(time) {
+            // Without it, the next start only keeps more.
+            match time {
+                Some(time) => _ = self.write(&path, checksum::wrap(&time)).await,
+                None => _ = self.objects.delete(&path).await,
+            }
+        }
+        pruned
+    }
+
+    async fn uncommitted_after(&self) -> Option<Time> {
+        let open = |file: Bytes| checksum::check(&file).and_then(|()| checksum::read(&file));
+        if self.is_shared() { None } else { self.read(&name::UNCOMMITTED.into(), open).await.ok() }
     }
 
     /// Likewise in a shared store, where another start may still need any checkpoint but those that this one `may_remove`, or has copied there.
@@ -124,7 +152,7 @@ impl Store {
 
     pub(super) async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
         let (mut files, kept) =
-            (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
+            (self.readable_checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
         let goes = |checkpoint: &CheckpointId| is_unwanted(*checkpoint) && !kept.contains(&checkpoint.epoch);
         files.retain(|file| goes(&file.checkpoint));
         let removed = self.remove(files.into_iter().map(FileId::Checkpoint)).await;
@@ -138,6 +166,7 @@ impl Store {
             }
             lock(&self.records).long.remove(&checkpoint);
         }
+        self.remove_discarded_records().await;
         removed
     }
 

@@ -6,6 +6,7 @@ mod local;
 mod marks;
 mod objects;
 mod packs;
+mod passed_over;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
@@ -50,8 +51,7 @@ pub struct Store {
     kept_epochs: Arc<Mutex<BTreeSet<EpochId>>>,
     /// In a shared store, the checkpoints of which this process has written files, until it prunes them.
     written: Arc<Mutex<BTreeSet<CheckpointId>>>,
-    /// The files that are left out of listings, until they are written again.
-    passed_over: Arc<Mutex<BTreeSet<FileId>>>,
+    passed_over: Arc<Mutex<BTreeMap<Entry, passed_over::Flaw>>>,
     records: Arc<Mutex<Records>>,
     packs: Arc<Mutex<Packs>>,
     hangs: Arc<Hangs>,
@@ -62,7 +62,8 @@ pub struct Store {
 struct Packs {
     contents: BTreeMap<Path, Vec<PieceId>>,
     listed_at: Option<Instant>,
-    /// Why some have been listed without pieces, until an inventory has reported that.
+    /// Those that have been listed without pieces, and why, until an inventory has reported that.
+    failed: BTreeSet<Path>,
     unread: Vec<Error>,
 }
 
@@ -74,6 +75,8 @@ struct Records {
     discarded: BTreeSet<CheckpointId>,
     /// The long ones that this process has written or read, which are abridged when their checkpoints are pruned.
     long: BTreeSet<CheckpointId>,
+    /// The [`Retention::uncommitted_after`](warpsim_catalog::Retention::uncommitted_after) that this process has last noted.
+    uncommitted_after: Option<Option<Time>>,
 }
 
 impl Store {
@@ -192,7 +195,7 @@ impl Store {
     /// Writes a file, and returns once it is synced.
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
-        lock(&self.passed_over).remove(&file.id());
+        self.readmit(file.id());
         match file.id() {
             FileId::Piece(id) => lock(&self.expected_pieces).insert(id),
             FileId::Checkpoint(id) => {
@@ -211,6 +214,7 @@ impl Store {
             records.discarded.remove(&commit.checkpoint);
             records.synced = records.synced.max(Some(commit.checkpoint));
         }
+        self.readmit(Entry::Record(commit.checkpoint));
         self.expect_none_before(commit.time());
         self.note_if_long(commit);
         self.remove_discarded_records().await;
@@ -228,7 +232,7 @@ impl Store {
     }
 
     /// Gives up a damaged record of which there is no sound copy. Its name may be all that is left of the last commit,
-    /// so it stays until a record that is as late has been synced here.
+    /// so it stays until a record that is as late has been synced here. It also stays for as long as the checkpoint has a file here.
     pub async fn discard_record(&self, checkpoint: CheckpointId) {
         lock(&self.records).discarded.insert(checkpoint);
         self.remove_discarded_records().await;
@@ -236,25 +240,39 @@ impl Store {
 
     async fn remove_discarded_records(&self) {
         let superseded = {
-            let Records { synced, discarded, .. } = &mut *lock(&self.records);
+            let Records { synced, discarded, .. } = &*lock(&self.records);
             let is_superseded =
                 |old: &CheckpointId| synced.is_some_and(|new| new != *old && new.time >= old.time);
-            Vec::from_iter(discarded.extract_if(.., is_superseded))
+            Vec::from_iter(discarded.iter().copied().filter(is_superseded))
         };
-        for record in superseded {
-            _ = self.objects.delete(&name::of_commit(record)).await;
+        if superseded.is_empty() {
+            return;
+        }
+        let Ok(files) = self.list(name::CHECKPOINTS, name::to_checkpoint_file).await else { return };
+        for record in superseded.into_iter().filter(|&it| files.iter().all(|file| file.checkpoint != it)) {
+            if let Err(Error::Damaged(_)) = self.commit(record).await {
+                _ = self.objects.delete(&name::of_commit(record)).await;
+            }
+            lock(&self.records).discarded.remove(&record);
         }
     }
 
-    /// Reads a file.
+    /// Reads a file. It is damaged only if two reads say so.
     pub async fn get(&self, id: FileId) -> Result<DataFile, Error> {
-        let path = name::of_file(id);
-        let bytes = match (self.read(&path, Ok).await, id) {
-            (Err(missing @ Error::Missing(_)), FileId::Piece(id)) => {
-                return self.get_packed(id, missing).await;
-            }
-            (read, _) => read?,
+        let read = async || match (self.get_own_file(id).await, id) {
+            (Err(error), FileId::Piece(id)) => self.get_packed(id, error).await,
+            (read, _) => read,
         };
+        match read().await {
+            Err(Error::Damaged(_)) => self.forget(id.into()).await,
+            read => return read,
+        }
+        read().await
+    }
+
+    async fn get_own_file(&self, id: FileId) -> Result<DataFile, Error> {
+        let path = name::of_file(id);
+        let bytes = self.read(&path, Ok).await?;
         // The checksum of a large file would hold up the heartbeats that share this thread.
         match tokio::task::spawn_blocking(move || DataFile::check(id, bytes)).await {
             Ok(checked) => checked.map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place))),
@@ -272,7 +290,7 @@ impl Store {
         self.objects.head(&name::of_entry(entry.into())).await.map_or(0, |file| file.size)
     }
 
-    /// Reads a commit record.
+    /// Reads a commit record, likewise.
     pub async fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
         let open = |file: Bytes| {
             checksum::check(&file)?;
@@ -281,7 +299,13 @@ impl Store {
                 .filter(|commit: &Commit| commit.checkpoint == checkpoint)
                 .ok_or(Damaged)
         };
-        self.read(&name::of_commit(checkpoint), open).await.inspect(|commit| self.note_if_long(commit))
+        let path = name::of_commit(checkpoint);
+        let mut read = self.read(&path, open).await;
+        if let Err(Error::Damaged(_)) = read {
+            self.forget(Entry::Record(checkpoint)).await;
+            read = self.read(&path, open).await;
+        }
+        read.inspect(|commit| self.note_if_long(commit))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reading, writing and listing objects, with retries, and errors that name the file.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -23,6 +23,11 @@ const PAUSES: [Duration; 4] = [
 ];
 /// Only so many are made on a disk that has bad files already. It may have thousands.
 const PAUSES_ON_A_BAD_DISK: usize = 2;
+/// For how long an object may fail in a bucket that answers all else. One that is refused has only the [`PAUSES`], since a new key
+/// reaches S3's servers one by one. So have all, once one has been passed over.
+const OBJECT_DEADLINE: Duration = Duration::from_secs(25);
+/// An empty file, which may not be there.
+const PROBE: &str = "probe";
 /// A file of more bytes than this may take long to reach a bucket that is sound.
 const LARGE: usize = 1 << 20;
 
@@ -43,7 +48,7 @@ impl Store {
 
     /// Finds out whether the store can be written to again, after it has failed.
     pub async fn probe_by_writing(&self) -> Result<(), Error> {
-        self.write(&"probe".into(), Bytes::new()).await
+        self.write(&PROBE.into(), Bytes::new()).await
     }
 
     pub(super) async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
@@ -69,20 +74,22 @@ impl Store {
         open: impl FnOnce(Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Error> {
         let read = || self.look_up(path, async { self.objects.get(path).await?.bytes().await });
+        let began = Instant::now();
         let mut file = self.patiently(read).await;
         // The file is not to blame if its whole folder is out of reach, or was until just now.
-        if let (Err(Error::Other(_, cause)), Some(part)) = (&file, path.parts().next())
-            && (self.folder.is_some() || is_refusal(cause))
-        {
-            self.paths_in(part.as_ref()).await?;
+        if let (Err(Error::Other(_, cause)), Some(part)) = (&file, path.parts().next()) {
+            let is_hopeless = is_refusal(cause) || !lock(&self.passed_over).is_empty();
+            let deadline = began + if is_hopeless { PAUSES.iter().sum() } else { OBJECT_DEADLINE };
+            self.check_all_else(part.as_ref()).await?;
             file = read().await;
-            // S3's client repeats no request that is refused, though a new key reaches its servers one by one.
-            for pause in PAUSES.into_iter().filter(|_| self.is_bucket()) {
-                if matches!(&file, Err(Error::Other(..))) {
-                    tokio::time::sleep(pause).await;
-                    file = read().await;
-                    self.paths_in(part.as_ref()).await?;
+            let mut pauses = PAUSES.into_iter();
+            while self.is_bucket() && matches!(&file, Err(Error::Other(..))) {
+                if Instant::now() >= deadline {
+                    self.check_all_else(part.as_ref()).await?;
+                    break;
                 }
+                tokio::time::sleep(pauses.next().unwrap_or(PAUSES[PAUSES.len() - 1])).await;
+                file = read().await;
             }
             file = file.map_err(|error| match error {
                 Error::Other(file, cause) => Error::Unreadable(file, cause),
@@ -95,6 +102,18 @@ impl Store {
             .ok_or(Damaged)
             .and_then(open)
             .map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
+    }
+
+    /// Fails unless this part can be listed, and a bucket answers other reads.
+    async fn check_all_else(&self, part: &str) -> Result<(), Error> {
+        self.paths_in(part).await?;
+        if self.is_bucket() {
+            match self.objects.get(&PROBE.into()).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure(&PROBE.into(), error)),
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn list<T: Ord>(
@@ -190,27 +209,45 @@ mod tests {
 
     use super::*;
 
-    /// A bucket that refuses every read, and answers listings with this status.
-    fn bucket(listing: u16) -> Store {
+    const CHECKPOINT: CheckpointId = CheckpointId { time: Time::ZERO, epoch: EpochId(1) };
+
+    /// A bucket that answers listings, reads of records and other reads with these statuses.
+    fn bucket([listing, record, other]: [u16; 3]) -> Store {
         let server = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", server.local_addr().unwrap());
         std::thread::spawn(move || {
             for mut client in server.incoming().flatten() {
                 let lines = BufReader::new(&client).lines().map_while(Result::ok);
                 let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
-                let status = if request.contains("list-type") { listing } else { 403 };
+                let read = if request.contains("/commits/") { record } else { other };
+                let status = if request.contains("list-type") { listing } else { read };
                 _ = write!(client, "HTTP/1.0 {status} \r\n\r\n<ListBucketResult/>");
             }
         });
         let bucket = AmazonS3Builder::new().with_endpoint(url).with_bucket_name("bucket");
+        let bucket = bucket.with_retry(object_store::RetryConfig { max_retries: 0, ..Default::default() });
         let bucket = bucket.with_allow_http(true).with_skip_signature(true).build().unwrap();
         Store::new(bucket, None, "s3://bucket".into())
     }
 
     #[tokio::test]
-    async fn an_object_that_s3_refuses_is_unreadable_unless_it_refuses_listings_too() {
-        let checkpoint = CheckpointId { time: Time::ZERO, epoch: EpochId(1) };
-        assert!(matches!(bucket(200).commit(checkpoint).await, Err(Error::Unreadable(..))));
-        assert!(matches!(bucket(403).commit(checkpoint).await, Err(Error::Other(..))));
+    async fn an_object_that_s3_refuses_is_unreadable_unless_it_refuses_listings_or_all_reads_too() {
+        assert!(matches!(bucket([200, 403, 404]).commit(CHECKPOINT).await, Err(Error::Unreadable(..))));
+        for statuses in [[403, 403, 404], [200, 403, 403]] {
+            assert!(matches!(bucket(statuses).commit(CHECKPOINT).await, Err(Error::Other(..))));
+        }
+    }
+
+    #[tokio::test]
+    async fn an_object_that_keeps_failing_in_a_sound_bucket_is_unreadable_whatever_the_error() {
+        let read = async |status| {
+            let bucket = bucket([200, status, 404]);
+            bucket.pass_over(crate::Entry::Record(CHECKPOINT), &Error::Damaged(String::new()));
+            bucket.commit(CHECKPOINT).await
+        };
+        assert!(matches!(
+            tokio::join!(read(400), read(500)),
+            (Err(Error::Unreadable(..)), Err(Error::Unreadable(..)))
+        ));
     }
 }

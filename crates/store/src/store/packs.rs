@@ -117,9 +117,31 @@ impl Store {
         })
     }
 
-    /// Reads which pieces a pack has. One that can't be read, or that hangs, has none.
+    async fn pieces_in(&self, path: &Path) -> Result<Vec<PieceId>, Error> {
+        let pieces = self.use_pack(path, |pack| Ok(Vec::from_iter(pack.1.iter().map(|it| it.0)))).await?;
+        if pieces.is_empty() { Err(Error::Damaged(format!("{}/{path}", self.place))) } else { Ok(pieces) }
+    }
+
+    /// Reads the headers that have failed again. Returns the name of one that no longer does.
+    pub async fn try_packs_again(&self) -> Option<String> {
+        let (failed, mut returned) = (lock(&self.packs).failed.clone(), None);
+        for path in failed {
+            match self.pieces_in(&path).await {
+                Ok(pieces) => {
+                    lock(&self.packs).contents.insert(path.clone(), pieces);
+                    returned = Some(format!("{}/{path}", self.place));
+                }
+                Err(Error::Missing(_)) => {}
+                Err(_) => continue,
+            }
+            lock(&self.packs).failed.remove(&path);
+        }
+        returned
+    }
+
+    /// Reads which pieces a pack has. One that is damaged, can't be read or hangs has none, until it is tried again.
     async fn list_pack(&self, path: Path) -> Result<(), Error> {
-        let read = pin!(self.use_pack(&path, |pack| Ok(pack.1.iter().map(|it| it.0).collect())));
+        let read = pin!(self.pieces_in(&path));
         let read = match select(read, pin!(self.hangs.overdue("read its header", 0, || {}, || false))).await {
             Either::Left((read, _)) => read,
             Either::Right(((_, why), _)) => {
@@ -129,7 +151,8 @@ impl Store {
         let mut packs = lock(&self.packs);
         let pieces = match read {
             Err(Error::Missing(_)) => Vec::new(),
-            Err(error @ Error::Unreadable(..)) => {
+            Err(error @ (Error::Damaged(_) | Error::Unreadable(..))) => {
+                packs.failed.insert(path.clone());
                 packs.unread.push(error);
                 Vec::new()
             }
@@ -157,13 +180,17 @@ impl Store {
             .collect())
     }
 
-    /// Reads a piece whose own file is `missing`.
-    pub(super) async fn get_packed(&self, id: PieceId, missing: Error) -> Result<DataFile, Error> {
+    /// Reads a piece whose own file has failed with this error.
+    pub(super) async fn get_packed(&self, id: PieceId, error: Error) -> Result<DataFile, Error> {
         let is_fresh = lock(&self.packs).listed_at.is_some_and(|at| at.elapsed() < FRESH);
-        if !is_fresh && self.folder_with_packs().is_some() && self.packs_with(id).is_empty() {
+        if !is_fresh
+            && matches!(error, Error::Missing(_))
+            && self.folder_with_packs().is_some()
+            && self.packs_with(id).is_empty()
+        {
             self.list_pieces().await?;
         }
-        let mut outcome = Err(missing);
+        let mut outcome = Err(error);
         for path in self.packs_with(id) {
             let damaged = || Error::Damaged(format!("{} in {path}", self.name_of(FileId::Piece(id))));
             if outcome.is_err() {
@@ -214,8 +241,9 @@ impl Store {
         let parts = [&length[..], &header].into_iter().chain(pieces.values().map(|bytes| &bytes[..]));
         let path = name::of_pack(blake3::hash(&header));
         self.write(&path, Bytes::from(Vec::from_iter(parts).concat())).await?;
+        lock(&self.packs).failed.remove(&path);
         lock(&self.packs).contents.insert(path, pieces.keys().copied().collect());
-        lock(&self.passed_over).retain(|id| id.piece().is_none_or(|id| !pieces.contains_key(&id)));
+        pieces.keys().for_each(|&id| _ = self.readmit(FileId::Piece(id)));
         lock(&self.expected_pieces).extend(pieces.keys());
         Ok(())
     }
