@@ -61,7 +61,7 @@ or five times what the epoch took to start, so a large model spends no more than
 | When is a host let go? | At the first checkpoint of an epoch without it. | Pushing its files to others would be a second way to repair them. |
 
 **A wrong guess:** a guest may make up the three machines of a commit, as long as it has no vote. Seed 140 of the random test took a commit back with one lost disk. Hosts that read the authority
-take two listed machines of three to have committed nothing, and with a guest they had. Now the listed hosts must be enough by themselves, unless there is a store or an etcd.
+take two listed machines of three to have committed nothing, and with a guest they had. Now the listed hosts must be enough by themselves, unless there is a store. [An etcd was no reason for an exception](bugs/hosts-handed-over-the-only-copies.md).
 
 **Found by an independent check:** replacing every line at once computed committed work again, in 14 swaps of 30. The newcomers were all the listed hosts, so their leader waited for nobody, and planned
 about 0.1 s before the leaving hosts had found it. In the simulation the old hosts had always been heard at once. Now a leader that has been in no epoch, and lacks part of the last commit, waits up to 5 s

@@ -67,13 +67,38 @@ We considered putting a random token in the upper bits of each epoch's id. That 
 **A second wrong guess:** that "never the checkpoint that it resumed from" is the whole rule. Five reruns at one `--until` then left five checkpoints of one time. A start that stops where it began
 writes an equal one, so it may remove those that it has listed. Two such starts can't remove each other's, since each lists before it writes.
 
+## One test of safety
+
+An independent test of 0.3.0 found hosts that "handed over" and took the only copies with them. The keeper made the copies, but three other pieces of code decided whether there were enough.
+A hand-over asked "is a transfer from this host queued?", which is also "no" for a host whose disk nobody has listed, for copies that no member can be given, after three failed tries, and for all that a store hid.
+
+| | for | against |
+| --- | --- | --- |
+| Add the missing conditions to the hand-over. | Few lines. | It asks about the keeper's work, and not about the copies. Each new reason to have no work is a new loss. |
+| The leaver checks its own files with the others. | It knows its disk. | It does not know what must survive, or who else is leaving. |
+| **One test of the ledger, [`safety.rs`](../crates/recovery/src/keeper/safety.rs).** | It is "no" until shown otherwise. Commits ask it too. | It takes time for each file, so it is made only when hosts change or a purpose's copies are done. |
+
+The test takes the hosts to do without: none for a commit, and all that are leaving for a hand-over. What is wanted is the spread of the listed hosts that stay, whether or not they answer.
+So one of three listed hosts may hand over to the other two at SIGTERM, but no host hands over to two while a third is merely away.
+Pruning follows commits, and needs no question of its own: a host removes a copy only for a later checkpoint, which has a copy on every host of its side, or on three.
+
+The plan no longer says where rows are. That was a second, older answer, which the end of a run went by.
+
+**What a restart forgets.** A host knows which of its checkpoints could not be committed, and that was only in memory. The report proposed that the leader pass it on. That fails when all hosts restart, or there is one.
+So the disk notes the time as it is pruned, and only while commits are held up. A lost or stale note costs room, or the last commit's files once two later checkpoints are whole, and never work.
+
+**A file that is lost, and one that returns,** are one input: the listing is out of date. The epoch takes a checkpoint, and is then planned afresh. Ending it at once, as before, threw away the only sound copy of the state, which was in the workers.
+
+**What the law found** beyond the reports: an edit may make a majority of hosts that have been cut off, and their leader then says `resumed` at an old time. The launcher drops that line.
+It showed that such an epoch could also let a host go that has a later commit, so a hand-over waits until the epoch has passed every record that any listing names.
+
 ## Each rule by itself
 
-`scripts/weakened-rules keeper` takes each rule out in turn, and a test in [`keeper.rs`](../crates/recovery/tests/simulation/keeper.rs) fails for each.
+`scripts/weakened-rules keeper` takes each rule out in turn, and a test in [`keeper.rs`](../crates/recovery/tests/simulation/keeper.rs) or [`hand_overs.rs`](../crates/recovery/tests/simulation/hand_overs.rs) is to fail for each.
 
 ## The rules in full
 
-These are the rules of release 0.3.0, in more detail than the manual gives.
+These are the present rules, in more detail than the manual gives.
 
 ### Taking a checkpoint
 
@@ -98,12 +123,12 @@ and has hosts fetch whatever lacks a copy. It does so at once, and again wheneve
 
 | what must survive | where | what waits for it |
 | --- | --- | --- |
-| the checkpoint that the epoch began with, until a later one is recorded | on three listed machines in two racks | nothing |
-| the rows of tables | likewise, or in `--store` | the next commit |
-| a spare of each piece of rows in `--store` | on one host that has room | the epoch's first commit, for 20 s at most |
-| kept checkpoints, with their records and rows | on three listed machines in two racks | a host that is leaving, if it has one |
+| the checkpoint that the epoch began with, until a later one is recorded | in `--store`, or else on three listed machines in two racks | nothing |
+| the rows of tables | likewise | the next commit, and a host that is leaving |
+| a spare of each piece of rows in `--store` | on one listed host that has room | the epoch's first commit, for 20 s at most, and a host that is leaving |
+| kept checkpoints, with their records and rows | like the checkpoint | a host that is leaving, if it has one |
 
-Copies count only on members. One that turns out to be spare, because its host has come back, stays until its checkpoint is pruned.
+Copies count only on listed members, and a kept file only where its record and its mark are. A host that is leaving lists its disk, however late it comes. A copy that turns out to be spare, because its host has come back, stays until its checkpoint is pruned.
 
 Each host prunes all but the last two checkpoints, the last commit's and the kept ones, also in any folder that it had under a former number. Files that were cut short go as the next epoch begins. Until an epoch commits, a host also keeps any earlier checkpoint that
 may have been committed, as far as it knows. In a store, a start prunes [only its own](#in-a-store).
@@ -112,14 +137,18 @@ may have been committed, as far as it knows. In a store, a start prunes [only it
 
 Each host reads its pieces, records and checkpoint files again and again, at up to 8 MiB or 64 files a second, and checks them against their checksums. When it starts, it reads the
 first 64 MiB of its pieces and records without a pause, and its first commit waits for that. A file that is damaged or can't be read is replaced with another member's copy.
-The leader reads the pieces and records in a `--store` at the same pace, and replaces them with the hosts' [spares](rows.md#the-rules-in-full) and records.
+The leader reads all in a `--store` at the same pace, and replaces them with the hosts' [spares](rows.md#the-rules-in-full) and records.
 
 A host whose epoch lacks the last checkpoint looks once into the other hosts' folders on its disk that nobody is using, and takes hard links to their files.
 
-A host that is sent a checkpoint's file first looks whether any of its pieces has vanished. Every 10 s it does so too, and looks for its files of the last checkpoint and of kept ones. If one is gone, a new epoch copies it again.
+A host that is sent a checkpoint's file first looks whether any of its pieces has vanished. Every 10 s it does so too, and looks for its files of the last checkpoint and of kept ones. The leader looks in the store. If a piece is gone, a new epoch copies it again. If another file is, the epoch first takes a checkpoint.
 
-If no member has a copy, a damaged piece or checkpoint file is removed, and counts as lost. A damaged record stays until the host has synced one that is as late, since its name may be all
-that is left of the last commit. A launcher does the same with its own records. The files in a `--store` have no other copy, and are read only when they are needed.
+A file is damaged if two reads in a row say so. It is unreadable if it fails for 2.6 s while its folder can be listed, or in a bucket for 25 s while that answers listings and other reads; a refusal there has 2.6 s.
+A host that fails to load a file from the store asks a second one, and is itself to blame if that can read it.
+
+A file that can't be replaced is *passed over*: it stays, and is left out of listings. An unreadable piece first has one more pass. Every 2 s each is tried again, and that pause doubles whenever one returns for a second time.
+A damaged checkpoint file goes when its checkpoint is pruned. A damaged piece or pack stays for good, and is named at each start. A damaged record stays until the host has synced one that is as late, since its name may be all
+that is left of the last commit, and until its checkpoint has no file there. A launcher does the same with its own records.
 
 ### In a store
 

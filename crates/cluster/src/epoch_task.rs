@@ -24,7 +24,7 @@ use crate::Status;
 use crate::context::{Context, Event, offload};
 use crate::publishing::results;
 use crate::storage::rows::{self, Entry};
-use crate::storage::{hangs, replication, scrub};
+use crate::storage::{self, hangs, replication, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,7 +60,7 @@ impl EpochTask {
                 scrub::await_head_start(&work.context).await;
                 work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
 
-                let failure = replication::await_lost_files(&work.context, &work.plan).await;
+                let failure = storage::watch::run(&work.context, &work.plan).await;
                 return work.context.tell(Input::Failed(epoch, failure));
             };
             let Err(failure) = work.run(rank, &wanted).await;
@@ -131,7 +131,7 @@ impl Work {
         let log = self.start_storing(rank as u32, owners, is_reported.clone());
         self.workers = Some(workers);
         let (context, plan) = (self.context.clone(), self.plan.clone());
-        self.subtasks.spawn(async move { Err(replication::await_lost_files(&context, &plan).await) });
+        self.subtasks.spawn(async move { Err(storage::watch::run(&context, &plan).await) });
         self.relay(events, log, is_reported, checkpoint_wanted).await
     }
 

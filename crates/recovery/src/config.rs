@@ -161,14 +161,14 @@ impl Config {
     }
 
     /// Whether a file on these hosts has the copies that a commit needs: on three machines in two racks, or on as many as the
-    /// run has. Hosts that are not listed may be gone at the next start, so they never count.
+    /// run has.
     pub(crate) fn is_durable_on(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
         self.shared_store || self.is_spread_out(hosts)
     }
 
-    /// Whether the copies on those of these hosts that are listed are as far apart as the run's hosts allow.
+    /// Whether copies on these hosts are as far apart as the run's hosts allow.
     pub fn is_spread_out(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        self.spread(hosts.into_iter().filter(|&host| self.is_voter(host))).covers(self.spread(self.hosts()))
+        self.spread(hosts).covers(self.spread(self.hosts()))
     }
 
     /// Goes by this roster from now on. What is known of shared machines stays.
@@ -204,8 +204,8 @@ impl Config {
         true
     }
 
-    /// How far apart copies on these hosts are.
+    /// How far apart copies on these hosts are. Those that are not listed may be gone at the next start, so they never count.
     pub fn spread(&self, hosts: impl IntoIterator<Item = HostId>) -> Spread {
-        Spread::of(hosts.into_iter().filter_map(|host| self.locations.get(&host).copied()))
+        Spread::of(hosts.into_iter().filter(|&host| self.is_voter(host)).map(|host| self.locations[&host]))
     }
 }

@@ -39,7 +39,7 @@ pub enum Input {
     /// Answers [`Action::ListStore`], with the run's id there, and all the ids that have been found in the store. Those under
     /// other names come with the last commit there, if that would be this run's.
     StoreListed(EpochId, Inventory, RunId, BTreeMap<RunId, Time>),
-    /// This host's disk, or the store that it has listed, has lost a file of a checkpoint, or can be read again where it could not.
+    /// This host's disk, or the store that it has listed, has lost a file of a checkpoint, or has one again that it lacked.
     ListingOutdated,
     /// Answers [`Action::MarkStore`].
     StoreMarked(Mark, Marks),

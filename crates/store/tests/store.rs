@@ -9,7 +9,7 @@ use warpsim_catalog::{
     CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Owners, PieceId, PieceRange, Retention,
 };
 use warpsim_model::Time;
-use warpsim_store::{DataFile, Error, FileId, Merging, PIECES_IN_A_PACK, Store};
+use warpsim_store::{DataFile, Entry, Error, FileId, Merging, PIECES_IN_A_PACK, Store};
 
 const LOG: PieceRange = PieceRange { epoch: EpochId(7), rank: 2, first: 0, end: 3 };
 
@@ -301,4 +301,65 @@ async fn the_pieces_of_a_pack_whose_header_is_damaged_count_as_lost() {
     }
     assert!(matches!(store.get(pieces[0].id()).await, Err(Error::Damaged(_))));
     assert_eq!(Store::existing(folder.path()).unwrap().pieces().await.unwrap().len(), 1 + 3);
+}
+
+#[tokio::test]
+async fn a_pack_whose_header_fails_is_named_and_tried_again() {
+    let ((folder, _, pieces), mut said) = (merged_store().await, String::new());
+    let (pack, store) = (packs_in(&folder).remove(0), Store::existing(folder.path()).unwrap());
+    let sound = fs::read(&pack).unwrap();
+    fs::write(&pack, &sound[..60]).unwrap();
+    store.inventory(|error| said += &error.to_string()).await.unwrap();
+    assert!(said.contains(pack.file_name().unwrap().to_str().unwrap()), "{said}");
+    assert_eq!(store.try_packs_again().await, None);
+    fs::write(&pack, sound).unwrap();
+    assert!(store.try_packs_again().await.is_some());
+    assert_eq!(store.pieces().await.unwrap().len(), pieces.len());
+}
+
+#[tokio::test]
+async fn a_piece_whose_own_file_is_damaged_is_read_from_its_pack() {
+    let (_folder, store, pieces) = merged_store().await;
+    fs::write(store.name_of(pieces[0].id()), "damaged").unwrap();
+    assert_eq!(store.get(pieces[0].id()).await.unwrap().bytes(), pieces[0].bytes());
+}
+
+/// That of an epoch which has recorded a checkpoint at this time, and has committed none.
+fn without_commits_since(may_be_committed: u64, time: u64) -> Retention {
+    Retention {
+        epoch: EpochId(8),
+        from: Time(time),
+        latest_record: Time::ZERO,
+        last_two: [None; 2],
+        committed: None,
+        may_be_committed: Time(may_be_committed),
+    }
+}
+
+#[tokio::test]
+async fn damaged_files_and_records_stay_until_their_checkpoint_is_pruned() {
+    let (_folder, store) = new_store();
+    let (damaged, record) = (FileId::Checkpoint(id(1)), id(1).checkpoint);
+    for name in [store.name_of(damaged), store.name_of(Entry::Record(record))] {
+        fs::write(name, "damaged").unwrap();
+    }
+    store.discard_record(record).await;
+    store.record(&commit(2)).await.unwrap();
+    assert_eq!(store.checkpoints().await.unwrap().len(), 2);
+    assert!(store.pass_over(damaged, &store.get(damaged).await.err().unwrap()));
+    let Inventory { files, unread, .. } = store.inventory(drop).await.unwrap();
+    assert_eq!((files, unread.files, unread.records), (vec![], vec![id(1)], vec![record]));
+    store.prune(&without_commits_since(0, 2)).await.unwrap();
+    assert!(matches!(store.get(damaged).await, Err(Error::Missing(_))));
+    assert_eq!(store.checkpoints().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn the_next_start_learns_which_checkpoints_could_not_be_committed() {
+    let (folder, store) = new_store();
+    for (may_be_committed, noted) in [(1, Some(Time(1))), (5, None)] {
+        store.prune(&without_commits_since(may_be_committed, 5)).await.unwrap();
+        let inventory = Store::folder(folder.path()).unwrap().inventory(drop).await.unwrap();
+        assert_eq!(inventory.uncommitted_after, noted);
+    }
 }

@@ -15,3 +15,4 @@ pub(crate) mod rows;
 pub(crate) mod scrub;
 pub(crate) mod shared_store;
 pub(crate) mod spare_pieces;
+pub(crate) mod watch;

@@ -21,7 +21,7 @@ pub(crate) const FETCHES: usize = 4;
 /// From how many checkpoint files it gathers shards at once. It needs only a small part of each.
 const LOADS: usize = 16;
 
-const LOST_PIECES: &str = "stored rows have vanished from its disk";
+pub(crate) const LOST_PIECES: &str = "stored rows have vanished from its disk";
 
 /// The disks on which a host puts its new files. There are none if the run has a shared store.
 pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec<HostId> {
@@ -66,37 +66,6 @@ pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failur
         }
     }
     Ok(())
-}
-
-/// Watches for files that have vanished or been passed over. The next checkpoint may be far off, and a spare may never be sent one.
-///
-/// It returns only for a piece, which no later checkpoint can do without, and only if that has other copies to be made again from.
-/// For a file of the last checkpoint or of a kept one, the epoch first takes a new checkpoint, since this may have been the only copy.
-pub(crate) async fn await_lost_files(context: &Context, plan: &Plan) -> Failure {
-    let has_other_copies = plan.members.len() > 1 && context.shared.is_none()
-        || plan.member(context.me).is_none_or(|me| me.workers == 0);
-    let store = context.shared.iter().filter(|_| plan.leader == context.me);
-    let mut places = Vec::from_iter(store.map(|it| (it, "--store".into())));
-    places.push((&context.disk, format!("the disk of {}", context.me)));
-    loop {
-        _ = tokio::time::timeout(timeouts::SCRUB, context.scrub.has_passed_over.notified()).await;
-        if has_other_copies
-            && let Ok(Ok(true)) =
-                hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces()).await
-        {
-            return Failure::Transient(LOST_PIECES.into());
-        }
-        for (store, name) in std::mem::take(&mut places) {
-            if let Ok(Ok(true)) =
-                hangs::limit(context, "list its files", 0, store.has_lost_checkpoint()).await
-            {
-                context.notice(format!("a file of a checkpoint has vanished from {name}, or can't be used"));
-                context.tell(Input::ListingOutdated);
-            } else {
-                places.push((store, name));
-            }
-        }
-    }
 }
 
 /// Waits for the `call` that writes a file to a store.

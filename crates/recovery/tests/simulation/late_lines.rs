@@ -56,6 +56,26 @@ fn no_host_that_is_cut_off_as_it_prints_is_overtaken_by_the_next_epoch() {
     });
 }
 
+#[test]
+fn no_leader_that_a_firewall_makes_seem_dead_is_overtaken_as_it_prints() {
+    for_each_seed(|world| {
+        start_by_hand(world);
+        (world.setup.checkpoint_every, world.late_lines, world.cuts_reset) = (Some(STEP), 0.4, true);
+        for _ in 0..4 {
+            world.heal();
+            world.run_for(2 * SECOND);
+            world.commits_within(5 * SECOND);
+            let wait = STEP * world.random.below(20) as u32;
+            world.run_for(wait);
+            let side = [world.last_plan().leader, world.pick_host()];
+            let span = STEP * world.random.below(25) as u32;
+            world.pause(side[1], span);
+            world.cut_off(&side);
+            world.run_for(SECOND);
+        }
+    });
+}
+
 /// One leader's epochs follow each other quickly, and a host is cut off from one of them as it prints.
 #[test]
 fn no_host_is_overtaken_though_the_wait_for_its_lease_runs_on_through_epochs() {

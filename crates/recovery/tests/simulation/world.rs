@@ -115,6 +115,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
+    /// Whether a firewall resets those connections, so that the other host seems not to run.
+    pub cuts_reset: bool,
     /// No roster that another host sends reaches these.
     pub miss_rosters: BTreeSet<HostId>,
     /// Hosts form a grid with rows this long, and report every peer in their row or column that they can't reach.
@@ -173,6 +175,7 @@ impl World {
             is_etcd_down: false,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
+            cuts_reset: false,
             miss_rosters: BTreeSet::new(),
             grid_side: None,
             loss: 0.0,
@@ -550,6 +553,9 @@ impl World {
             || self.launcher.drops(&action);
         let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
+            Action::Send(to, _) if self.is_cut(host, to) && self.cuts_reset => {
+                self.tell(host, Input::Gone(to))
+            }
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}
             Action::Send(to, sent)
                 if self.miss_rosters.contains(&to) && format!("{sent:?}").contains("body: Roster") => {}

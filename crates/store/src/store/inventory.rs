@@ -54,6 +54,12 @@ impl Store {
         Ok(expected.difference(&found).any(|file| lock(&self.expected_files).contains(file)))
     }
 
+    /// The checkpoint files that the last inventory did not list.
+    pub async fn gained_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        let found = self.checkpoint_files().await?;
+        Ok(&found - &lock(&self.listed_files))
+    }
+
     /// The checkpoints that are recorded here, including those whose files are gone.
     pub async fn checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
         self.list(name::COMMITS, name::to_checkpoint).await
@@ -93,7 +99,9 @@ impl Store {
         }
         inventory.unread = self.unread(&loadable);
         lock(&self.kept_epochs).extend(&inventory.kept);
-        *lock(&self.expected_files) = inventory.files.iter().copied().collect();
+        for files in [&self.listed_files, &self.expected_files] {
+            *lock(files) = inventory.files.iter().copied().collect();
+        }
         self.expect_none_before(inventory.recorded);
         Ok(inventory)
     }

@@ -50,6 +50,8 @@ pub struct Store {
     /// Likewise the files of the last recorded checkpoint, of any later one, and of those of these epochs, which are kept.
     expected_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
     kept_epochs: Arc<Mutex<BTreeSet<EpochId>>>,
+    /// The checkpoint files in the last inventory.
+    listed_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
     /// In a shared store, the checkpoints of which this process has written files, until it prunes them.
     written: Arc<Mutex<BTreeSet<CheckpointId>>>,
     passed_over: Arc<Mutex<BTreeMap<Entry, passed_over::Flaw>>>,
@@ -92,6 +94,7 @@ impl Store {
             expected_pieces: Arc::default(),
             expected_files: Arc::default(),
             kept_epochs: Arc::default(),
+            listed_files: Arc::default(),
             written: Arc::default(),
             passed_over: Arc::default(),
             records: Arc::default(),

@@ -11,6 +11,7 @@ mod another_build;
 mod authority;
 mod backups;
 mod bad_folders;
+mod bad_reads;
 mod bucket;
 mod copied_folders;
 mod copies;

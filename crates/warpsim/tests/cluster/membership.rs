@@ -50,6 +50,26 @@ fn at_sighup_a_launched_run_moves_to_the_machines_that_are_now_listed_and_comput
 }
 
 #[test]
+fn the_rows_of_hosts_that_have_left_are_collected_from_those_that_took_them_over() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(6));
+    site.overrides.push(r#"output.records=["events"]"#);
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    (0..2).for_each(|_| site.await_commit());
+    list(&site, 3..6);
+    signal(&site.pid(0), Signal::HUP);
+    site.wait_until("all have left", |site| {
+        (site.stderr().matches("has handed over and left").count() == 3).then_some(())
+    });
+    let said = site.stderr().len();
+    site.finish();
+    assert!((0..3).all(|host| !site.stderr()[said..].contains(&format!("can't reach host {host}"))));
+}
+
+#[test]
 fn machines_that_are_added_at_sighup_before_they_are_up_do_not_end_the_run_and_join_later() {
     let mut site = Site::new(Wiring::loopback(5));
     // A commit makes up for earlier failures, and a real run's are far apart.
