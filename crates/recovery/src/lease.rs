@@ -50,18 +50,9 @@ impl Lease {
         self.heard.insert(from, (self.clock, incarnation, times));
     }
 
-    /// A host that is not running leads no more.
-    pub fn note_gone(&mut self, host: HostId) {
-        self.end_leases_of(|leader| leader == host);
-    }
-
-    /// Nor does one that has a part in another's plan.
+    /// A host that has a part in another's plan leads no more. One that seems not to run may: a firewall can refuse connections too.
     pub fn note_plan(&mut self, plan: &Plan) {
-        self.end_leases_of(|leader| plan.member(leader).is_some());
-    }
-
-    fn end_leases_of(&mut self, has_stopped: impl Fn(HostId) -> bool) {
-        let stopped = self.granted.iter_mut().filter(|((leader, _), _)| has_stopped(*leader));
+        let stopped = self.granted.iter_mut().filter(|((leader, _), _)| plan.member(*leader).is_some());
         stopped.for_each(|(_, end)| *end = self.clock.min(*end));
     }
 

@@ -241,7 +241,6 @@ impl Node {
                 self.out.send(host, Body::Signal(Signal::Alive))
             }
             (Input::Gone(host), _) => {
-                self.out.lease.note_gone(host);
                 self.laggards.settle(host);
                 self.give_up_on(host)
             }

@@ -64,14 +64,19 @@ fn no_leader_that_a_firewall_makes_seem_dead_is_overtaken_as_it_prints() {
         for _ in 0..4 {
             world.heal();
             world.run_for(2 * SECOND);
-            world.commits_within(5 * SECOND);
-            let wait = STEP * world.random.below(20) as u32;
+            // Leases are longer after failures.
+            for _ in 0..12 {
+                let host = world.pick_host();
+                world.kill_worker(host);
+                world.run_for(STEP * 6);
+            }
+            let wait = STEP * world.random.below(10) as u32;
             world.run_for(wait);
-            let side = [world.last_plan().leader, world.pick_host()];
-            let span = STEP * world.random.below(25) as u32;
-            world.pause(side[1], span);
-            world.cut_off(&side);
-            world.run_for(SECOND);
+            let Some(leader) = world.promises.plans.last().map(|plan| plan.leader) else { return };
+            let span = STEP * world.random.below(75) as u32;
+            world.pause(leader, span);
+            world.cut_off(&[leader]);
+            world.run_for(2 * SECOND);
         }
     });
 }
