@@ -67,3 +67,12 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 - `the_tutorial_on_extending_quotes_its_crate` accepts quotations from one more file.
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
+
+## Changed with the one test of safety
+
+| test | change |
+| --- | --- |
+| The recovery's simulation | A damaged file is passed over, and no longer removed. Only listed hosts count as a commit's copies, which is stricter. |
+| `a_member_says_why_it_refuses_a_plan…` | It tells that check of the guest that it has listed. |
+| `a_recovery_gets_through_with_as_many_rows…` | It counts the rows in the plan's record, since the plan no longer says where they are. |
+| `an_object_that_s3_refuses_is_unreadable…` | Its bucket refused every read, which is now an outage. It has both cases. |

@@ -20,3 +20,17 @@ The check of every commit in the simulation now counts only listed hosts, which 
 
 **Cost.** Under an etcd, a run with fewer than three listed machines up no longer commits with the help of guests. A host that can't be shown to be dispensable stays for its 60 s.
 A run that gains a store uploads its kept checkpoints and the one that it resumes from.
+
+## A script that could not pass
+
+The report's script for the run that gains a store reads records itself, and did not allow for the 16 bytes with which a store's files end. So it found no whole checkpoint in any store.
+With this change to its `disks.py` it fails on 0.3.0, and holds now:
+
+```diff
+-    try: numbers = list(varints(Path(path).read_bytes()[40:]))
++    try: numbers = list(varints(Path(path).read_bytes()[40:-16 if "/site/store/" in str(path) else None]))
+```
+
+## A lead that is no loss
+
+When all machines are replaced, the old rows all go to the same three. Those are three listed machines in two racks, as promised. Spreading them would make it likelier that any three lost disks hold all copies of some piece.

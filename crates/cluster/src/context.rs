@@ -78,6 +78,8 @@ pub(crate) enum Event {
     OverAndChanged,
     Show(Status),
     Fatal(Error),
+    /// Likewise, but the host may first [hand over](crate::storage::full_disk).
+    DiskIsFull(Error),
 }
 
 /// How this host's requests to the shared store have fared.
@@ -187,6 +189,10 @@ impl Context {
     pub fn check_write(&self, written: Result<(), warpsim_store::Error>) -> Result<(), Failure> {
         written.map_err(|error| match error {
             warpsim_store::Error::Missing(_) => Failure::Transient(error.to_string()),
+            warpsim_store::Error::Full(_) => {
+                self.raise(Event::DiskIsFull(Error::other(error.to_string())));
+                Failure::Transient(error.to_string())
+            }
             _ => self.fail(error),
         })
     }

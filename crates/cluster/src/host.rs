@@ -26,7 +26,7 @@ use crate::remembered::{MemoryFile, note_copied};
 use crate::roster::{lines_of, roster_of};
 use crate::storage::copier::Copier;
 use crate::storage::shared_store::{check_settings, open_store};
-use crate::storage::{disk_probe, disk_queue, scrub};
+use crate::storage::{disk_probe, disk_queue, full_disk, scrub};
 use crate::{
     Completion, Edits, Error, Folder, Outcome, Place, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
@@ -115,6 +115,8 @@ struct Supervisor {
     /// Whether it has been told to stop, and stays only for guests.
     is_stopping: bool,
     is_handing_over: bool,
+    /// What it is to exit with, if it is leaving because its disk is full.
+    full_disk: Option<Error>,
     /// The last roster that a launcher has sent, or been told of.
     launchers_roster: Option<RosterVersion>,
     ending: Option<Ending>,
@@ -225,6 +227,7 @@ impl Host {
             is_publishing: published.is_some(),
             is_stopping: false,
             is_handing_over: false,
+            full_disk: None,
             launchers_roster: None,
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
@@ -276,7 +279,10 @@ impl Supervisor {
             while let Some(action) = self.node.poll_action() {
                 if let Action::Exit = action {
                     backlog.into_iter().chain(inbox.try_iter()).for_each(|event| drop(self.receive(event)));
-                    return Ok(self.ending.take().expect("a run ends before its hosts exit"));
+                    return match (self.ending.take(), self.full_disk.take()) {
+                        (Some(Ending::Left(_) | Ending::Preempted(_)), Some(error)) => Err(error),
+                        (ending, _) => Ok(ending.expect("a run ends before its hosts exit")),
+                    };
                 }
                 self.perform(action, now)?;
             }
@@ -360,7 +366,14 @@ impl Supervisor {
             Event::Fatal(Error::Stopped) if self.context.has_launcher && self.node.awaits_guest() => {
                 self.is_stopping = true
             }
-            Event::Fatal(error) => return Err(error),
+            Event::DiskIsFull(_) if self.full_disk.is_some() => {}
+            Event::DiskIsFull(error) if full_disk::is_worth_staying(&self.context) => {
+                self.context.notice(format!("{} hands over, since {error}", self.context.me));
+                self.context.spawn(full_disk::stop_once_there_is_room(self.context.clone(), error.clone()));
+                self.full_disk = Some(error);
+                return Ok(Input::Leave);
+            }
+            Event::Fatal(error) | Event::DiskIsFull(error) => return Err(error),
             Event::OverAndChanged => {}
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => {

@@ -124,6 +124,10 @@ pub(crate) async fn serve(
                         (again, tries) = (Some((Action::Remember(note), is_shared)), tries + 1);
                         None
                     }
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                        _ = context.check_write(Err(Error::Full(format!("a note in {}", folder.display()))));
+                        None
+                    }
                     Err(error) => {
                         context.fail(format!("can't write in {}: {error}", folder.display()));
                         None

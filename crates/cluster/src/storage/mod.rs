@@ -4,6 +4,7 @@ pub(crate) mod copier;
 pub(crate) mod disk_probe;
 pub(crate) mod disk_queue;
 pub(crate) mod former_ids;
+pub(crate) mod full_disk;
 pub(crate) mod hangs;
 pub(crate) mod idle_folders;
 pub(crate) mod other_names;

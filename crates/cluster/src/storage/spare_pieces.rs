@@ -10,7 +10,7 @@ use warpsim_store::{DataFile, Error, FileId, Store};
 
 use crate::Folder;
 use crate::context::{Context, offload};
-use crate::storage::{hangs, replication};
+use crate::storage::{full_disk, hangs, replication};
 
 /// Spares leave this many times their own size free, for the tables and their scratch files.
 const ROOM_FACTOR: u64 = 8;
@@ -67,8 +67,7 @@ async fn size_of_spares(disk: &Store) -> u64 {
 
 /// The disk's free bytes, divided among the hosts that have their folders there.
 fn share_of_room(out: &Path) -> Option<u64> {
-    let (disk, hosts) = (rustix::fs::statvfs(out).ok()?, Folder::all(out).map_or(1, |all| all.len().max(1)));
-    Some(disk.f_bavail.saturating_mul(disk.f_frsize) / hosts as u64)
+    Some(full_disk::free_bytes(out)? / Folder::all(out).map_or(1, |all| all.len().max(1)) as u64)
 }
 
 #[cfg(test)]

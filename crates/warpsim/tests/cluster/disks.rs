@@ -334,6 +334,28 @@ fn a_cluster_goes_on_without_a_host_whose_disk_is_full() {
 }
 
 #[test]
+fn a_host_whose_disk_is_full_hands_over_the_only_copy_before_it_exits() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::namespaces(3));
+    let disk = SmallDisk::at(site.disk(0));
+    site.start_all();
+    site.cut_power();
+    (1..3).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
+    // Its folder is opened as it starts, which takes room.
+    site.start(0);
+    site.wait_until("it waits", |site| site.stderr().contains("waiting for more hosts").then_some(()));
+    shell(&format!("cat /dev/zero >> {:?} || true", disk.0.join("ballast")));
+    (1..3).for_each(|host| site.start(host));
+    disk.fill(&mut site);
+    assert_eq!(site.await_exit(0), Some(1));
+    assert!(site.stderr().contains("host 0 hands over"));
+    site.finish();
+    assert!(!site.has_recomputed());
+}
+
+#[test]
 fn copies_are_on_three_machines_though_one_is_listed_by_three_addresses() {
     if !has_root() {
         return;

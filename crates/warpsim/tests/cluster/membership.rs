@@ -56,9 +56,11 @@ fn the_rows_of_hosts_that_have_left_are_collected_from_those_that_took_them_over
     }
     let mut site = Site::new(Wiring::loopback(6));
     site.overrides.push(r#"output.records=["events"]"#);
+    // The new hosts then all come before the next epoch.
+    site.checkpoint_every = "3s";
     list(&site, 0..3);
     launch_on_own_disks(&mut site);
-    (0..2).for_each(|_| site.await_commit());
+    site.await_commit();
     list(&site, 3..6);
     signal(&site.pid(0), Signal::HUP);
     site.wait_until("all have left", |site| {
