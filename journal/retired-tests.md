@@ -68,10 +68,12 @@ The rows from skewed fronts on were compared with the tests of 763513f2, by read
 
 The row of the guides' pages was not checked. The others are as strict, or have gone with their mechanisms. The two rows that say **weaker** of a silent link and of waiting packets are made up for by later ones.
 
-## Changed with the one test of safety
+## After 0.3.0
 
-| test | change |
+| test | what changed |
 | --- | --- |
+| `a_run_takes_back_no_commit_that_it_made_under_its_other_name` | With no store, it let an old folder compute a passed `--until` again, "as under one name". Under one name 0.3.0 refuses that with status 2, and the test now demands the same under two. |
+| Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |
 | The recovery's simulation | A damaged file is passed over, and no longer removed. Only listed hosts count as a commit's copies, which is stricter. |
 | `a_member_says_why_it_refuses_a_plan…` | It tells that check of the guest that it has listed. |
 | `a_recovery_gets_through_with_as_many_rows…` | It counts the rows in the plan's record, since the plan no longer says where they are. |
