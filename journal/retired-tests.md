@@ -102,3 +102,7 @@ The random suite no longer gives `hpcc` class weights, since that pair is refuse
 
 Scripts and tests that named the old shelf's files were [ported](one-shelf.md#scripts-and-tests-that-were-ported), with the same demands.
 The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` went with that format. The seeded law in `remote/shelf/tests.rs` demands more.
+| The recovery's simulation | A damaged file is passed over, and no longer removed. Only listed hosts count as a commit's copies, which is stricter. |
+| `a_member_says_why_it_refuses_a_plan…` | It tells that check of the guest that it has listed. |
+| `a_recovery_gets_through_with_as_many_rows…` | It counts the rows in the plan's record, since the plan no longer says where they are. |
+| `an_object_that_s3_refuses_is_unreadable…` | Its bucket refused every read, which is now an outage. It has both cases. |

@@ -78,6 +78,8 @@ pub(crate) enum Event {
     OverAndChanged,
     Show(Status),
     Fatal(Error),
+    /// Likewise, but the host may first [hand over](crate::storage::full_disk).
+    DiskIsFull(Error),
 }
 
 /// How this host's requests to the shared store have fared.
@@ -97,6 +99,8 @@ pub(crate) struct Scrub {
     /// The latest plan that this host has had a part in.
     pub plan: watch::Sender<Option<Arc<Plan>>>,
     pub is_past_head_start: watch::Sender<bool>,
+    /// Tells the epoch of a file that could not be mended.
+    pub has_passed_over: tokio::sync::Notify,
 }
 
 pub(crate) struct Context {
@@ -185,6 +189,10 @@ impl Context {
     pub fn check_write(&self, written: Result<(), warpsim_store::Error>) -> Result<(), Failure> {
         written.map_err(|error| match error {
             warpsim_store::Error::Missing(_) => Failure::Transient(error.to_string()),
+            warpsim_store::Error::Full(_) => {
+                self.raise(Event::DiskIsFull(Error::other(error.to_string())));
+                Failure::Transient(error.to_string())
+            }
             _ => self.fail(error),
         })
     }

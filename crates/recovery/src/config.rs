@@ -161,12 +161,9 @@ impl Config {
     }
 
     /// Whether a file on these hosts has the copies that a commit needs: on three machines in two racks, or on as many as the
-    /// run has. Hosts that are not listed may be gone at the next start. Only under an etcd may they make up the number.
+    /// run has.
     pub(crate) fn is_durable_on(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
-        let hosts = Vec::from_iter(
-            hosts.into_iter().filter(|&host| self.is_voter(host) || !self.authority.needs_majority()),
-        );
-        self.shared_store || hosts.iter().any(|&host| self.is_voter(host)) && self.is_spread_out(hosts)
+        self.shared_store || self.is_spread_out(hosts)
     }
 
     /// Whether copies on these hosts are as far apart as the run's hosts allow.
@@ -200,12 +197,15 @@ impl Config {
         if first.machine == second.machine {
             return false;
         }
-        self.locations.values_mut().filter(|at| at.machine == second.machine).for_each(|at| *at = first);
+        // A line that is gone names no rack.
+        let joined = Location { rack: first.rack.or(second.rack), ..first };
+        let are_joined = |at: &&mut Location| at.machine == first.machine || at.machine == second.machine;
+        self.locations.values_mut().filter(are_joined).for_each(|at| *at = joined);
         true
     }
 
-    /// How far apart copies on these hosts are.
+    /// How far apart copies on these hosts are. Those that are not listed may be gone at the next start, so they never count.
     pub fn spread(&self, hosts: impl IntoIterator<Item = HostId>) -> Spread {
-        Spread::of(hosts.into_iter().filter_map(|host| self.locations.get(&host).copied()))
+        Spread::of(hosts.into_iter().filter(|&host| self.is_voter(host)).map(|host| self.locations[&host]))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::EpochId;
+use warpsim_catalog::{EpochId, PieceLocation};
 
 use crate::context::Context;
 use crate::laggards::Laggards;
@@ -150,6 +150,12 @@ impl Node {
             .collect()
     }
 
+    /// Where the rows are that an epoch has inherited, if this host leads it. They may have been copied since it was planned.
+    pub fn inherited_rows(&self, epoch: EpochId) -> Option<Vec<PieceLocation>> {
+        let Role::Leading(leading) = &self.role else { return None };
+        leading.0.inherited_rows(epoch)
+    }
+
     /// The processor time that hosts have told this one of, except for those that work in the plan.
     pub fn used_without_work(&self, plan: &Plan) -> Duration {
         let works = |&(host, incarnation): &(HostId, u64)| {
@@ -235,7 +241,6 @@ impl Node {
                 self.out.send(host, Body::Signal(Signal::Alive))
             }
             (Input::Gone(host), _) => {
-                self.out.lease.note_gone(host);
                 self.laggards.settle(host);
                 self.give_up_on(host)
             }
@@ -458,7 +463,9 @@ impl Node {
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
-            leading.0.to_tell.extend(leading.0.calls.call(from).then_some(from));
+            // A leader that is not listed gets no regular heartbeats.
+            let is_unaware = leading.0.calls.call(from) || !self.config.is_voter(from);
+            leading.0.to_tell.extend(is_unaware.then_some(from));
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
             self.config.size = heartbeat.size;
@@ -563,7 +570,8 @@ impl Node {
                     || is_news && leader.followers.contains_key(host)
                     || asking.contains(host)
             };
-            let unlisted = leader.answers.hosts().filter(|&host| !config.is_voter(host));
+            let heard = leader.answers.hosts().chain(asking.iter().copied());
+            let unlisted = BTreeSet::from_iter(heard.filter(|&host| !config.is_voter(host)));
             for host in config.hosts().chain(unlisted).filter(|host| *host != config.me).filter(is_due) {
                 out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host, config))));
             }

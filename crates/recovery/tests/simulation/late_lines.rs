@@ -56,6 +56,31 @@ fn no_host_that_is_cut_off_as_it_prints_is_overtaken_by_the_next_epoch() {
     });
 }
 
+#[test]
+fn no_leader_that_a_firewall_makes_seem_dead_is_overtaken_as_it_prints() {
+    for_each_seed(|world| {
+        start_by_hand(world);
+        (world.setup.checkpoint_every, world.late_lines, world.cuts_reset) = (Some(STEP), 0.4, true);
+        for _ in 0..4 {
+            world.heal();
+            world.run_for(2 * SECOND);
+            // Leases are longer after failures.
+            for _ in 0..12 {
+                let host = world.pick_host();
+                world.kill_worker(host);
+                world.run_for(STEP * 6);
+            }
+            let wait = STEP * world.random.below(10) as u32;
+            world.run_for(wait);
+            let Some(leader) = world.promises.plans.last().map(|plan| plan.leader) else { return };
+            let span = STEP * world.random.below(75) as u32;
+            world.pause(leader, span);
+            world.cut_off(&[leader]);
+            world.run_for(2 * SECOND);
+        }
+    });
+}
+
 /// One leader's epochs follow each other quickly, and a host is cut off from one of them as it prints.
 #[test]
 fn no_host_is_overtaken_though_the_wait_for_its_lease_runs_on_through_epochs() {

@@ -14,6 +14,7 @@ mod etcd;
 mod faults;
 mod floors;
 mod forks;
+mod hand_overs;
 mod histories;
 mod keeper;
 mod late_lines;

@@ -115,6 +115,8 @@ pub struct World {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// Nothing gets from the first host to the second, so only messages get the other way.
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
+    /// Whether a firewall resets those connections, so that the other host seems not to run.
+    pub cuts_reset: bool,
     /// No roster that another host sends reaches these.
     pub miss_rosters: BTreeSet<HostId>,
     /// Hosts form a grid with rows this long, and report every peer in their row or column that they can't reach.
@@ -173,6 +175,7 @@ impl World {
             is_etcd_down: false,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
+            cuts_reset: false,
             miss_rosters: BTreeSet::new(),
             grid_side: None,
             loss: 0.0,
@@ -452,7 +455,7 @@ impl World {
             }
             DiskTask::Write(file, is_shared) => {
                 let (owner, place) = places.swap_remove(is_shared.into());
-                place.files.insert(file, true);
+                place.write(file);
                 self.promises.files.entry((file.checkpoint, file.rank)).or_default().insert(owner);
             }
             DiskTask::Record(commit, is_shared) => {
@@ -467,6 +470,7 @@ impl World {
                 places[0].1.kept.extend(retention.last_two[0].map(|previous| previous.epoch))
             }
             DiskTask::Prune(retention, plan) => {
+                places[0].1.uncommitted_after = retention.uncommitted_after();
                 places[0].1.prune(|checkpoint| retention.keeps(checkpoint));
                 if let Some(plan) = plan {
                     places[1].1.prune(|it| retention.in_shared_store().keeps(it) || !plan.token.covers(it));
@@ -545,9 +549,13 @@ impl World {
         let has_etcd = self.process(host).unwrap().authority == AuthorityKind::Etcd;
         let arrival = self.now + self.latency();
         // A launcher shows only the leader's lines.
-        let is_unheard = plan.as_ref().is_some_and(|plan| self.launcher.lost_logins.contains(&plan.leader));
+        let is_unheard = plan.as_ref().is_some_and(|plan| self.launcher.lost_logins.contains(&plan.leader))
+            || self.launcher.drops(&action);
         let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
+            Action::Send(to, _) if self.is_cut(host, to) && self.cuts_reset => {
+                self.tell(host, Input::Gone(to))
+            }
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}
             Action::Send(to, sent)
                 if self.miss_rosters.contains(&to) && format!("{sent:?}").contains("body: Roster") => {}
