@@ -9,3 +9,5 @@
 **Fix.** Those two keys are ignored only in designs where that is not so. The rest are still listed by hand.
 
 **Tests.** `a_key_from_which_the_window_follows_can_be_searched`, and a case of `a_slip_in_a_search_is_refused_before_anything_runs`.
+
+**Beside it.** `router.class_weights` was accepted, and swept, though all traffic had one class. It is now named as ignored: `weights_are_named_as_ignored_if_all_traffic_has_one_class`.

@@ -9,7 +9,7 @@
 | `host.bandwidth` lowered the price of links. | The rated speed was worked back from the limited one. | Each kind of link keeps its rated speed. | `a_link_is_priced_by_its_rated_speed_whatever_its_host_can_use` |
 | A gather had 975 Gb/s on links of 100. | Its time was a rank's wait, and the data came while the root computed. | See below. | `no_collective_is_faster_than_its_links_and_each_is_counted_once` |
 | One uneven all-to-all was listed as four, with counts of 0. | Each rank filed it under its own size. | All file it under the largest. | `an_all_to_all_of_uneven_sizes_is_listed_once_and_is_no_faster_than_its_links` |
-| `traffic.1` meant the second entry, and not the one named "1". | A position is tried first. | A name that no path can spell is refused. | `a_name_that_no_path_can_spell_is_refused` |
+| `traffic.1` meant the second entry, and not the one named "1". | A position is tried first. | A name that is a number is refused. | `a_name_that_a_path_would_take_for_a_position_is_refused` |
 | A HyperX of 3 × 4 had a bisection that cut off a third. | A cut across an odd axis left its middle plane on one side. | That plane is halved in turn. Taking only even axes would be wrong the other way: 7 for a mesh of 7 × 2, where 3 links part it. | `the_bisection_of_a_lattice_is_the_narrowest_of_all_cuts_into_halves` |
 | A slip in a path into `collectives` showed only after the run. | Any path into an empty list passed. | A blank result has a sample in each such list. | `a_slip_in_a_path_into_a_list_is_refused_before_the_run` |
 | A steady window left a fault out in silence. | Only default windows heeded faults. | The warning `fault_not_measured`, since the user chose the window. | `a_window_that_leaves_a_fault_out_gets_a_warning` |

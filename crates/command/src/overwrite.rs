@@ -13,7 +13,7 @@ use warpsim_cluster::{Folder, Settings};
 use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{
-    LOCK, Lock, Publication, is_warpsims, remove_files_and_locks, remove_files_of_run, report_page,
+    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_and_locks, remove_files_of_run, report_page,
     set_aside,
 };
 use warpsim_runtime::Job;
@@ -21,7 +21,9 @@ use warpsim_store::{Store, entries_of, is_absent};
 
 use crate::claim::{Claim, another_run_in, has_job, job_and_build_in, require_claimable, users_folder};
 use crate::console;
-use crate::directory::{self, BY_PRODUCTS, ESTIMATE, EXPLANATIONS, JOB, SWEEP_FOLDERS, TABLES, VERDICT};
+use crate::directory::{
+    self, BY_PRODUCTS, ESTIMATE, EXPLANATIONS, HOSTS, JOB, LAUNCHER, SWEEP_FOLDERS, TABLES, VERDICT,
+};
 use crate::failure::{Failure, While};
 use crate::launched_hosts::LaunchedHosts;
 use crate::overwrite_order::Overwrite;

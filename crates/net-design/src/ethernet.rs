@@ -54,6 +54,9 @@ impl Fabric {
         )?;
         let has_several_classes = parts.classes.iter().any(|&class| class != parts.classes[0]);
         let weights = given.router.class_weights.as_ref().filter(|_| has_several_classes);
+        if given.router.class_weights.is_some() && !has_several_classes {
+            inputs.ignore("router.class_weights", "all the traffic has one `class`");
+        }
         nic.class_weights = weights.map(|it| Weights::new(it, parts.classes)).transpose()?;
         if weights.is_some() && parts.transport.has_telemetry {
             let problem = format!(

@@ -150,15 +150,10 @@ fn check_name(name: &str, earlier: &[EntryKeys], keys: Keys) -> Result<(), Inval
     if name.trim().is_empty() || name.contains(char::is_control) {
         return Err(keys.invalid("name", "a name is some text on one line", "write one such as \"llama\""));
     }
-    if name.contains('.') || name.parse::<usize>().is_ok() {
-        let problem = format!(
-            "`traffic.{name}` could not mean this entry, since a path has dots between its steps, and numbers for positions"
-        );
-        return Err(keys.invalid(
-            "name",
-            problem,
-            format!("write one such as \"job-{}\"", name.replace('.', "-")),
-        ));
+    if name.parse::<usize>().is_ok() {
+        let problem =
+            format!("`traffic.{name}` could not mean this entry, since a number in a path is a position");
+        return Err(keys.invalid("name", problem, format!("write one such as \"job-{name}\"")));
     }
     match earlier.iter().position(|other| other.name.as_deref() == Some(name)) {
         Some(other) => {

@@ -49,7 +49,7 @@ use crate::Network;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 35;
+    const VERSION: u32 = 36;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

@@ -110,3 +110,15 @@ fn acknowledgements_of_any_size_leave_data_half_of_a_link() {
         assert!(end < 1.05 * 400.0, "{ack}: {end}");
     }
 }
+
+#[test]
+fn weights_are_named_as_ignored_if_all_traffic_has_one_class() {
+    for (classes, is_ignored) in [([1, 1], true), ([0, 1], false)] {
+        let [one, other] =
+            classes.map(|class| format!("{{ kind = 'allreduce', size = '1kB', class = {class} }}"));
+        let mut study =
+            ethernet(&switch(2)).with(&format!("router.class_weights = [1, 3]\ntraffic = [{one}, {other}]"));
+        study.build().unwrap();
+        assert_eq!(study.ignored.contains(&"router.class_weights".into()), is_ignored);
+    }
+}

@@ -63,8 +63,8 @@ fn the_bisection_of_a_lattice_is_the_narrowest_of_all_cuts_into_halves() {
 }
 
 #[test]
-fn a_name_that_no_path_can_spell_is_refused() {
-    for (name, is_refused) in [("1", true), ("+1", true), ("llama3.1", true), ("70b", false)] {
+fn a_name_that_a_path_would_take_for_a_position_is_refused() {
+    for (name, is_refused) in [("1", true), ("+1", true), ("llama3.1", false), ("70b", false)] {
         let study = switch(2).traffic(&format!("kind = 'allreduce', size = '1kB', name = '{name}'"));
         assert_eq!(refusal(&study).as_deref(), is_refused.then_some("traffic.0.name"), "{name}");
     }

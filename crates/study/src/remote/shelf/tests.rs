@@ -37,8 +37,10 @@ fn attempt(epoch: u64, time: u64, bytes: usize) -> Memory {
     let state = CheckpointFileId { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: 1 };
     let rows = PieceRange { end: 1 + time as u32 / 3, ..PieceRange::empty(checkpoint.epoch, 0) };
     let shard = serde_bytes::ByteBuf::from(vec![time as u8; bytes]);
-    memory.put(&DataFile::of_shards(state, &Owners::default(), &[(0..1, shard)])).unwrap();
-    rows.ids().for_each(|id| memory.put(&DataFile::of_rows(id, vec![1; 9])).unwrap());
+    memory
+        .put(&DataFile::of_shards(Default::default(), state, &Owners::default(), &[(0..1, shard)]))
+        .unwrap();
+    rows.ids().for_each(|id| memory.put(&DataFile::of_rows(Default::default(), id, vec![1; 9])).unwrap());
     let commit = Commit { checkpoint, totals: Default::default(), rows: vec![rows] };
     memory.record(&Checkpoint { commit, states: vec![state], is_interruption: false }).unwrap();
     memory
