@@ -40,7 +40,7 @@ A run at first failed after any ten lost machines. One machine that kept dying w
 | lines, without tests | before | after |
 | --- | --- | --- |
 | copying and keeping: `shelf.rs` and `copying.rs`, and now `visit.rs` | 266 | 480 |
-| all of `study/src/remote` | 3,490 | 4,219 |
+| all of `study/src/remote` | 3,490 | 4,228 |
 
 ## What is left
 

@@ -14,6 +14,6 @@ The tests are in `crates/warpsim/tests/queue/keeping.rs` and `crates/study/src/r
 | Large runs failed on small machines beside a large one. | Any run fitted an idle machine. | It does only if it fits no other, and a failure there blames no run. | `a_run_goes_beyond_a_machines_memory_only_if_no_other_has_enough` |
 | A design bug in one run deleted the trace under the others. An old trace on a host failed every run. | Large files were trusted unchecked, and removed on suspicion. | They are checked by hash, and replaced by a rename. | Only the scripts, which need 256 MiB. |
 | A damaged file in a machine's folder failed its run for good. | The run took it for a user's. | The machine clears all but the checkpoints. | `a_run_whose_folder_on_a_machine_is_damaged_is_made_again_there` |
-| A sweep with more cores than open files gave its runs up. | Each run under way holds a lock. | It starts only as many as its limit allows. | `a_sweep_with_more_cores_than_open_files_makes_fewer_runs_at_a_time` |
+| A sweep with more cores than open files gave its runs up. | Each run under way holds a lock. | It starts only as many as its limit allows, and a run that meets the limit all the same waits. | `a_sweep_with_more_cores_than_open_files_makes_fewer_runs_at_a_time` |
 | † A sweep with no machine waited for runs that another process had finished. | It looked only once it had room. | It looks while it waits. | `a_sweep_with_no_machine_ends_once_another_process_has_made_its_runs` |
 | † A process that was stopped while it waited for another's estimates picked finalists from a part of the ranking. | Those runs did not count as left. | They do. | None. |

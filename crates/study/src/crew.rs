@@ -241,6 +241,10 @@ impl Sweep<'_> {
             self.begun.remove(&index);
             let folder = self.plan.path(point);
             let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
+            if claim.as_ref().is_err_and(scheduler::lacks_open_files) && !self.running.is_empty() {
+                self.waiting.insert(place, index);
+                break;
+            }
             let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
             self.taken.extend(claim.is_none().then_some(index));
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };

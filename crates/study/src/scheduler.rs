@@ -76,7 +76,12 @@ pub(super) fn cores() -> usize {
 pub(super) fn most_runs(machines: usize) -> usize {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     let files = files.map_or(usize::MAX, |files| files as usize);
-    (files.saturating_sub(64 + 16 * machines) / 2).max(files / 8).max(1)
+    (files.saturating_sub(64 + 16 * machines) / 2).max(files / 16).max(1)
+}
+
+/// Whether this process has met that limit all the same, which passes as runs end.
+pub(super) fn lacks_open_files(failure: &crate::failure::Failure) -> bool {
+    failure.to_string().contains(&rustix::io::Errno::MFILE.to_string())
 }
 
 /// What the machine can give without swapping, or a container's or a job's limit if that is less.

@@ -48,6 +48,11 @@ impl Board {
             })
     }
 
+    /// Whether the study has had room for a run's files, and other runs take some of it now.
+    pub fn may_have_room_soon(&self) -> bool {
+        self.tasks.len() > 1 && self.members.iter().any(|member| member.has_finished_a_run)
+    }
+
     pub fn is_under_suspicion(&self, run: &RunName) -> bool {
         self.losses.get(run).is_some_and(|losses| losses.count >= LOSSES[0])
     }

@@ -23,7 +23,7 @@ use crate::failure::{Failure, While};
 use crate::remote::lock;
 use crate::remote::protocol::{Answer, Ending, Hello, Keeper, Order, Report, Request, RunName, Ticket};
 use crate::remote::wire::{Assembly, Way, Wire};
-use crate::scheduler::{Resources, Scheduler};
+use crate::scheduler::{Resources, Scheduler, lacks_open_files};
 
 /// A machine that calls has so long to say who it is.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(60);
@@ -232,6 +232,10 @@ impl Session {
                 let ending = match written {
                     None => return,
                     Some(Ok(())) => ending,
+                    // The machine keeps the files, and sends them again.
+                    Some(Err(failure)) if lacks_open_files(&failure) && board().may_have_room_soon() => {
+                        Ending::Stopped
+                    }
                     Some(Err(failure)) if failure.shortage().is_some() => Ending::NoRoom(failure.to_string()),
                     Some(Err(failure)) => Ending::Failed(failure.to_string()),
                 };
