@@ -40,6 +40,7 @@ Some things that the entries take for granted:
 - [Long windows](long-windows.md): snapshots of whole blocks in place of a round for each lookahead, and a default that seldom loses.
 - [Verdicts that depend on the scenario alone](verdicts.md): a limit of the machine is never reported as a bug of the design.
 - [A faster reference](reference.md): crowded stretches run LP by LP, and where the order of the keys is still needed.
+- [One budget for all speculation](budget-of-speculation.md): guesses are measured in bytes and time, and not counted.
 
 ### Workers and blocks
 
@@ -131,6 +132,7 @@ Some things that the entries take for granted:
 - [Forwarding notes](forwarding.md): machines are written down before they work, and a run can be followed from wherever it has been.
 - [A launcher's folder that is old](old-launchers.md): every folder remembers its authority, and every start asks its former machines.
 - [What no recovery can mend](limits-of-recovery.md): faults in which no program can both keep its commits and go on by itself.
+- [Places and ids](places.md): a run is known by its id, and its checkpoints by machine, login and path.
 
 ### Hosts and checkpoints
 
@@ -148,6 +150,7 @@ Some things that the entries take for granted:
 - [One owner of a run's folder](run-folder.md): a fence for lost locks, one draft for all outputs, and why one rename is not enough.
 - [Results that outlive their build](stored-results.md): a build is known by its sources, and an upgrade is told from an edit. Adding to an old sweep has [since gone](run-folder.md#earlier-releases).
 - [Tables at `--until`, and verifying by windows](partial-tables.md): how to look at, and to check, a run that is too long to replay.
+- [One way into a folder](folders.md): how other users' links and pipes are kept out, with no list of names.
 
 ## The network model
 
@@ -181,6 +184,7 @@ Some things that the entries take for granted:
 - [Sharing a scale-up port](scale-up-switch.md): exact fair shares, one event a message in a ring, forwarding, and slower manifests.
 - [A training step as it is done now](training.md): schedules as lists, the cost of overlap, tokens by server, and how the bubble is found.
 - [Training, inference and MPI](applications.md): how they share one executor, and what their packets cost.
+- [One account of what a rank holds and sends](one-account-of-a-rank.md): whole heads, the embeddings in the streams, a preset's batch, and exposed time by kind.
 
 ### Traces and other inputs
 
@@ -216,6 +220,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 - [Version 33](version-33.md): libraries of collectives, the new training step, and what independent checks found in them.
 - [Version 34](version-34.md): exposed time under stragglers, a window that opens at a fault, and the renewal of the kept results.
 - [Version 35](version-35.md): fewer timers for short messages.
+- [Version 36](version-36.md): what moved when figures were mended, and what the fixes cost.
 
 ## Helping the user
 
@@ -238,6 +243,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 - [Searching among designs](search.md): estimates and finalists as stages of one sweep, and what planning a thousand designs costs.
 - [Sweeps on hosts](sweeps-on-hosts.md): an agent on each machine, whose loss costs only the runs under way. [A later design](study-machines.md) builds on it.
 - [A study over a thousand machines](study-machines.md): machines that join, checkpoints on other machines, races at the end, and a trial on VMs.
+- [A shelf is a store](one-shelf.md): one way to copy a dealt run's checkpoint, where a start looks for one, and what may be removed.
 
 ### Extending, and the documents
 
@@ -259,6 +265,7 @@ The version rises whenever a result changes. Each entry says which figures moved
 - [The campaigns up to release 0.1.0](campaigns-of-the-first-release.md), and [how each promise stood then](promises-of-the-first-release.md).
 - [The fault check of 0.3.0](check-of-0.3.0.md): 280 runs, the main job on 100 hosts, and two bugs that lost work.
 - [Tests and scripts that 0.3.0 retired or changed](retired-tests.md): each with its reason, and whether it is weaker.
+- [Fast paths in the random suite](fast-paths-in-the-random-suite.md): how the paths taken are counted, and what the reference does about lone packets.
 
 ## Designs that were replaced
 
@@ -306,6 +313,9 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Speculation took far more than `--memory` allows](bugs/h3-speculation-passed-its-memory-limit.md)
 - [The sequential reference shared a fast path with what it checks](bugs/t3-the-reference-took-hops.md)
 - [The rows of long windows overran the memory limit](bugs/rows-of-long-windows-overran-the-memory-limit.md)
+- [An event or a state that did not decode ended the run](bugs/guesses-that-do-not-decode.md)
+- [A wrong guess could take all memory, or stall a run](bugs/guesses-took-all-memory-or-time.md)
+- [Wake-ups were ordered by a hash, and some were lost](bugs/wake-ups-were-ordered-by-a-hash.md)
 
 ### Checking handlers, and `verify`
 
@@ -354,6 +364,11 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [An earlier run's folder took a run past `--until`](bugs/old-folder-takes-a-run-past-until.md)
 - [One host's folder answered for all hosts of its machine](bugs/one-folder-answers-for-its-machine.md)
 - [What was true of one start was believed after it](bugs/word-outlives-its-start.md)
+- [A firewall that reset connections ended a live leader's leases](bugs/a-reset-ended-a-live-leaders-leases.md)
+- [A change of group made a launcher's folder pass for a copy](bugs/chgrp-made-a-copy.md)
+- [A launcher that was held up printed below a later start](bugs/held-up-launcher-printed-late.md)
+- [A machine that missed a move never got its note](bugs/machine-missed-its-note.md)
+- [A moved folder never committed in etcd, and a copy committed below its original](bugs/run-was-known-by-its-path.md)
 
 ### Checkpoints and their copies
 
@@ -389,6 +404,12 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A sequential run saved nothing at a signal](bugs/sequential-run-saves-nothing-at-a-signal.md)
 - [A start that could not commit pruned the last commit's checkpoint](bugs/pruning-removed-the-last-commit.md)
 - [A sequential run committed a checkpoint whose rows were gone](bugs/sequential-commit-lacked-its-rows.md)
+- [A bad read removed the only copy, and a file that had failed was never tried again](bugs/a-bad-read-removed-the-only-copy.md)
+- [A folder that was moved off a shared disk computed from zero](bugs/folder-moved-off-a-shared-disk.md)
+- [Hosts whose disks were full took their copies away](bugs/full-disks-took-their-copies-away.md)
+- [Hosts said that they had handed over, and took the only copies with them](bugs/hosts-handed-over-the-only-copies.md)
+- [One bad disk that stayed sent a moved run back to zero](bugs/one-bad-disk-that-stayed.md)
+- [A renamed folder computed from zero, and left its hosts running](bugs/renamed-folder-lost-its-hosts.md)
 
 ### Leaders, hosts and recovery
 
@@ -458,6 +479,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A passing refusal of etcd ended all followers](bugs/passing-refusal-of-etcd-ends-followers.md)
 - [An etcd that was slow for all stopped every commit](bugs/slow-etcd-stops-commits.md)
 - [A launch that etcd refused kept starting its hosts again](bugs/refused-launch-restarts-for-long.md)
+- [A renewed certificate for etcd was never read](bugs/renewed-certificate-was-never-read.md)
 
 ### Launching, signals and Slurm
 
@@ -489,6 +511,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Hosts could not be launched from a file system without hard links](bugs/secret-needs-hard-links.md)
 - [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
 - [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
+- [A dead launcher's late login ended the next launch](bugs/dead-launchers-late-login.md)
 
 ### Secrets and strangers
 
@@ -501,6 +524,9 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Forged frames made a worker panic at a checkpoint](bugs/forged-frames-stop-a-worker.md)
 - [A colleague's folder led its reader to files outside it](bugs/a-folder-leads-its-reader-elsewhere.md)
 - [A password in a URL reached messages and logs](bugs/passwords-in-urls.md)
+- [Other users' links and files, under names that nobody had listed](bugs/other-users-links-and-files.md)
+- [Small files took all memory](bugs/small-files-took-all-memory.md)
+- [A stranger's port, a password, a shared secret and escape codes](bugs/strangers-secrets-and-codes.md)
 
 ### A run's folder and its outputs
 
@@ -535,6 +561,10 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Edited reports and users' folders were removed by their names](bugs/users-files-are-removed-by-their-names.md)
 - [A failed `--overwrite` removed the only checkpoints of its own run](bugs/failed-overwrite-gives-up-its-own-runs-checkpoints.md)
 - [After a killed `--overwrite`, an earlier release's result was refused](bugs/killed-overwrite-hides-a-stored-result.md)
+- [`trace` took the name of a Chakra trace's file of groups](bugs/a-trace-took-the-name-of-chakras-groups.md)
+- [Once a large trace had moved, --until removed the partial result](bugs/moved-large-trace-lost-the-partial-result.md)
+- [--until succeeded without tables if the logins dropped](bugs/partial-result-lacked-its-tables.md)
+- [A refused command had already changed its folder](bugs/refused-commands-changed-their-folders.md)
 
 ### Routers, routing and deadlock
 
@@ -573,6 +603,12 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [`swift` slept for a thousand round trips after a short outage](bugs/swift-slept-after-an-outage.md)
 - [Windows and targets went by another path than the packets took](bugs/windows-missed-detours.md)
 - [Slow runs under routings with waypoints](bugs/slow-runs-with-waypoints.md)
+- [A late acknowledgement halted a sound design](bugs/a-late-acknowledgement-halted-a-sound-design.md)
+- [Answers left out what had arrived](bugs/answers-left-out-what-had-arrived.md)
+- [Two congestion controls ignored class weights](bugs/controls-ignored-class-weights.md)
+- [Counts, and time, ended in silence](bugs/counts-and-time-ended-in-silence.md)
+- [Large acknowledgements crowded data out](bugs/large-acknowledgements-crowded-data-out.md)
+- [Selective RoCE idled with no warning](bugs/selective-roce-idled-with-no-warning.md)
 
 ### Collectives and jobs
 
@@ -589,6 +625,14 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A reduction held up wormhole routers, and counted its packets early](bugs/reductions-held-up-flits.md)
 - [Default algorithms ignored that a flow keeps to one plane](bugs/defaults-ignored-pinned-planes.md)
 - [Defaults of large groups misjudged `direct`](bugs/defaults-of-large-groups-misjudged-direct.md)
+- [A preset's batch ignored its schedule](bugs/a-presets-batch-ignored-its-schedule.md)
+- [Jobs that fit no GPU passed, and others were too quick](bugs/a-ranks-share-was-counted-five-ways.md)
+- [A reduction's tree lay over dark circuits](bugs/a-reduction-tree-lay-over-dark-circuits.md)
+- [Collectives escaped the library's limits, or depended on what should not matter](bugs/collectives-escaped-their-library.md)
+- [Keys of a GPU were ignored in silence](bugs/keys-of-a-gpu-were-ignored-in-silence.md)
+- [A token crossed to one rack several times](bugs/tokens-crossed-to-one-rack-several-times.md)
+- [Two jobs each had all of the same GPUs](bugs/two-jobs-had-the-same-gpus.md)
+- [Waits were booked to whatever was left](bugs/waits-were-booked-as-a-remainder.md)
 
 ### Traces
 
@@ -601,6 +645,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A Chakra trace hung, or ran as another job](bugs/chakra-ranks-disagree.md)
 - [Congestion never lengthened a Chakra send](bugs/congestion-never-lengthened-a-chakra-send.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
+- [A PyTorch trace over gloo sent nothing](bugs/a-trace-over-gloo-sent-nothing.md)
 
 ### Reading scenarios, tables and topologies
 
@@ -627,6 +672,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Of two GraphML defaults, the first won](bugs/graphml-defaults-that-disagree.md)
 - [The labels of a filtered frame became endpoints](bugs/labels-of-a-filtered-frame-became-endpoints.md)
 - [A unit was dropped if its comment was worded otherwise](bugs/units-in-other-words-were-dropped.md)
+- [Files were misread in silence, and ordinary ones were refused](bugs/files-misread-in-silence.md)
 
 ### Figures, warnings and forecasts
 
@@ -657,6 +703,11 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [The overload of a timed list was missed, or falsely reported](bugs/overloads-of-lists-were-misjudged.md)
 - [Partial tables counted bytes that were only booked](bugs/partial-tables-counted-booked-bytes.md)
 - [The bisection counted dark and slow links at their full rate](bugs/the-bisection-counted-dark-and-slow-links.md)
+- [An early message hid a list's overload](bugs/an-early-message-hid-a-lists-overload.md)
+- [Figures disagreed with their definitions, or with each other](bugs/figures-disagreed-with-their-definitions.md)
+- [Sign-offs passed on figures that were unknown or wrong](bugs/sign-offs-passed-on-figures-that-were-unknown-or-wrong.md)
+- [The default window counted earlier messages, and what-ifs had wrong latencies](bugs/the-default-window-counted-earlier-messages.md)
+- [Warnings named causes that were not counted](bugs/warnings-named-causes-that-were-not-counted.md)
 
 ### Sweeps, `saturate` and what-ifs
 
@@ -683,6 +734,9 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [After a power cut, all later copies of a dealt run's checkpoint were useless](bugs/a-power-cut-spoiled-all-later-copies.md)
 - [`--seeds` dropped the rows of a sweep that an earlier release had stored without it](bugs/added-seeds-drop-stored-rows.md)
 - [`saturate` is inexact where timeouts stall whole flows](bugs/saturate-has-too-few-stalls.md)
+- [Dealt runs started from zero, and finished ones were deleted or computed again](bugs/dealt-runs-lost-their-work.md)
+- [Dealt sweeps never ended, or failed sound runs](bugs/dealt-sweeps-that-never-ended.md)
+- [A search ranked timeouts that estimates ignore, and refused a key that they read](bugs/searches-and-the-keys-that-estimates-read.md)
 
 ### The report, `explain` and Python
 
@@ -705,6 +759,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [`report` counted a folder twice](bugs/report-counted-a-folder-twice.md)
 - [The report held every sample in memory](bugs/the-report-held-every-sample.md)
 - [The report and `explain` left out faults, windows and runs](bugs/the-report-left-out-faults-and-runs.md)
+- [Python and JSON lost types and warnings](bugs/values-lost-their-types.md)
 
 ### Tests and documents
 
