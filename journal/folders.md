@@ -20,8 +20,10 @@ the Python package had each been forgotten. [The bugs](bugs/other-users-links-an
 
 **What failed.** At first nothing could be written through another user's link, so `report` failed on a colleague's `latest`, which leads to their own run. And a reader took only the owner's files, which would have refused the explanation that a colleague may add.
 
+A link at a receipt's name kept a launcher restarting its host, which the law found. It is now replaced. And another user's file among a launcher's records counted as lost, so that folder is still checked whole at the start, as a host's is.
+
 **A checkpoint names its job.** A hash of the scenario and the build is in each checkpoint file and piece, under its checksum. A trailer, as a shared store has, would not have gone along on the wire or onto a sweep's shelf.
-Commit records have none. Another job's record in a host's folder stops the run with status 1, when the digest that is computed again differs.
+`verify` reads any job's files, since its replay says how they differ. Commit records have none. Another job's record in a host's folder stops the run with status 1, when the digest that is computed again differs.
 
 **The law** is `tests/folders/traps.rs`. It watches a command with `strace`, and puts another user's link and then a pipe at each name that it saw. The link leads to a private twin of the folder, which `inotify` watches.
 
