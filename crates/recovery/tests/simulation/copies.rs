@@ -36,13 +36,13 @@ fn commits_are_on_three_machines_though_the_only_host_of_a_rack_shares_its_machi
 
 #[test]
 fn a_machine_keeps_its_rack_if_a_removed_line_turns_out_to_have_named_it_too() {
-    let setup = Setup { racks: vec![0, 1, 1, 1, 0], machines: vec![0, 1, 2, 3, 0], ..Setup::of(5) };
+    let setup = Setup { racks: vec![0, 0, 0, 0, 1, 1], machines: vec![0, 1, 2, 3, 4, 4], ..Setup::of(6) };
     let mut world = World::new(1, setup.clone());
     world.listed_locations = Some(Setup { machines: Vec::new(), ..setup }.locations());
-    world.list_only(0..4);
+    world.list_only(0..5);
     assert!(world.commits_again_within(10 * SECOND));
     world.promises.before_edit();
-    world.list_only(1..5);
+    world.list_only([0, 1, 2, 3, 5]);
     assert!((0..10).all(|_| world.commits_within(10 * SECOND)) && world.has_said("are on one machine"));
 }
 
