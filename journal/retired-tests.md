@@ -77,6 +77,7 @@ These pinned [wrong values](one-account-of-a-rank.md), and now pin the right one
 | `memory_counts_weights_gradients…`, `dualpipe_holds_twice_the_weights…`, `what_a_layer_keeps_follows_from_its_shape` | They count the layer that is computed again, the output layer's results and the experts' copies. Dividing all activations by the tensor degree needs `parallel.sequence`. |
 | `a_service_that_does_not_fit_is_refused_by_key` | Two pools with GPUs left over now run, as the manual says. A pool that is too small is still refused. |
 | `the_host_and_the_gpu_work_side_by_side…`, `a_node_starts_when_all_that_it_depends_on_have_finished` | Waiting for the host, or for another rank's computing, is the bubble. |
+| `most_copied`, in the random suite's laws | **Weaker** for training that names `in-network`. It allowed no copies there, though switches copy its all-gathers. Seed 77000000 passed only because it lost a packet late in its step. |
 
 ## After 0.3.0
 

@@ -182,12 +182,18 @@ fn totals_of_tables(scenario: &Scenario, run: &Run, network: &Value) {
     let through_fabric =
         count(network, "bytes_delivered") - network["scale_up"]["bytes"].as_u64().unwrap_or(0);
     law!(series.sum("bytes_delivered"), ==, through_fabric);
-    let copied: u64 = in_network(scenario).map(|entry| most_copied(scenario, entry)).sum();
-    law!(endpoints.sum("wire_bytes") + copied, >=, through_fabric);
+    let sent = endpoints.sum("wire_bytes");
+    let copied: u64 = in_network(scenario).map(|entry| most_copied(scenario, entry, sent)).sum();
+    law!(sent + copied, >=, through_fabric);
 }
 
-/// The most bytes that switches add by copying those of such an entry.
-fn most_copied(scenario: &Scenario, entry: &Value) -> u64 {
+/// The most bytes that switches add by copying those of such an entry, if all entries have `sent` so many.
+fn most_copied(scenario: &Scenario, entry: &Value, sent: u64) -> u64 {
+    // It gathers within a tensor group, or among replicas, which DualPipe doubles.
+    if entry["kind"] == "training" {
+        let degree = |kind: &str| entry["parallel"][kind].as_u64().unwrap_or(1);
+        return sent * (degree("tensor").max(degree("context") * degree("expert") * degree("data") * 2) - 1);
+    }
     if entry["operation"] != "broadcast" && entry["operation"] != "allgather" {
         return 0;
     }
