@@ -38,7 +38,7 @@ pub struct Fabric {
 }
 
 impl Fabric {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let study = Study::whole(&format!(
             "seed = {seed}
              topology = {{ kind = 'graph', file = 'wiring.csv' }}

@@ -33,36 +33,42 @@ fn is_in_order(spread: &Value, keys: &[&str]) -> bool {
     keys.iter().filter_map(|&key| spread[key].as_f64()).is_sorted()
 }
 
+fn wrong_mean(fabric: &mut Fabric) -> Option<String> {
+    let study = any_study(fabric);
+    let run = study.run();
+    for name in ["packet_latency_ps", "message_latency_ps"] {
+        let spread = &run.json[name];
+        if !is_in_order(spread, &["min", "mean", "max"])
+            || !is_in_order(spread, &["min", "p50", "p99", "max"])
+        {
+            return Some(format!("{name} is {spread} in {study}"));
+        }
+    }
+    let buffers = run.rows("buffers", ["peak_bytes", "mean_bytes"]);
+    if let Some([peak, mean]) = buffers.into_iter().find(|&[peak, mean]| f64::from_bits(mean) > peak as f64) {
+        return Some(format!(
+            "a buffer has a mean of {} and a peak of {peak} in {study}",
+            f64::from_bits(mean)
+        ));
+    }
+    let [from, to] = ["from", "to"].map(|edge| run.count(&format!("measuring_window_ps/{edge}")));
+    let window = format!("output.measure = {{ from = '{from}ps', to = '{to}ps' }}");
+    let given = (from < to).then(|| study.with(&window).run())?;
+    let [shown, right] = [&run, &given].map(|run| run.rows("links", ["router", "port", "utilisation"]));
+    let shares = shown.iter().zip(right).map(|(one, other)| [one[2], other[2]].map(f64::from_bits));
+    let mut wrong = shares.filter(|[shown, right]| (shown - right).abs() > 0.06);
+    wrong.next().map(|shares| format!("a link's utilisations are {shares:?} in {study}"))
+}
+
 #[test]
 fn a_mean_lies_within_its_bounds_and_is_of_the_window_that_the_result_names() {
-    check(|fabric| {
-        let study = any_study(fabric);
-        let run = study.run();
-        for name in ["packet_latency_ps", "message_latency_ps"] {
-            let spread = &run.json[name];
-            if !is_in_order(spread, &["min", "mean", "max"])
-                || !is_in_order(spread, &["min", "p50", "p99", "max"])
-            {
-                return Some(format!("{name} is {spread} in {study}"));
-            }
-        }
-        let buffers = run.rows("buffers", ["peak_bytes", "mean_bytes"]);
-        if let Some([peak, mean]) =
-            buffers.into_iter().find(|&[peak, mean]| f64::from_bits(mean) > peak as f64)
-        {
-            return Some(format!(
-                "a buffer has a mean of {} and a peak of {peak} in {study}",
-                f64::from_bits(mean)
-            ));
-        }
-        let [from, to] = ["from", "to"].map(|edge| run.count(&format!("measuring_window_ps/{edge}")));
-        let window = format!("output.measure = {{ from = '{from}ps', to = '{to}ps' }}");
-        let given = (from < to).then(|| study.with(&window).run())?;
-        let [shown, right] = [&run, &given].map(|run| run.rows("links", ["router", "port", "utilisation"]));
-        let shares = shown.iter().zip(right).map(|(one, other)| [one[2], other[2]].map(f64::from_bits));
-        let mut wrong = shares.filter(|[shown, right]| (shown - right).abs() > 0.06);
-        wrong.next().map(|shares| format!("a link's utilisations are {shares:?} in {study}"))
-    });
+    check(wrong_mean);
+}
+
+#[test]
+#[should_panic = "a buffer has a mean of"]
+fn grants_after_the_last_delivery_are_left_out_of_a_buffers_mean() {
+    assert_eq!(wrong_mean(&mut Fabric::new(887)), None);
 }
 
 #[test]
