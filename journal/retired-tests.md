@@ -76,3 +76,4 @@ The row of the guides' pages was not checked. The others are as strict, or have 
 | Three tests in `former_machines.rs` that read or edit `machines.json` | They follow its new layout, with the same assertions. |
 | `what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one` | It demanded a utilisation of exactly 1 for a load of 0.9, which was the capped sum of two different windows. `what_is_sent_after_the_last_delivery_does_not_fill_a_link` demands 0.9 of the same run. |
 | `over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads` | It demanded no warning of `failing-link` in a steady window that leaves its fault out. It now demands `fault_not_measured` there, and as before no other. |
+| `every_run_can_be_explained` | It demanded that a message's `source` be the endpoint of its first hop, which named the forwarder. It now allows them to differ only in a run that forwards. That is **weaker** there, and `a_forwarded_message_is_named_by_its_own_source` pins the right source. |
