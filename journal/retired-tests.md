@@ -107,3 +107,4 @@ The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` 
 | `a_member_says_why_it_refuses_a_plan…` | It tells that check of the guest that it has listed. |
 | `a_recovery_gets_through_with_as_many_rows…` | It counts the rows in the plan's record, since the plan no longer says where they are. |
 | `an_object_that_s3_refuses_is_unreadable…` | Its bucket refused every read, which is now an outage. It has both cases. |
+| `every_run_can_be_explained` | It demanded that a message's `source` be the endpoint of its first hop, which named the forwarder. It now allows them to differ only in a run that forwards. That is **weaker** there, and `a_forwarded_message_is_named_by_its_own_source` pins the right source. |
