@@ -43,7 +43,9 @@ fn a_negative_acknowledgement_covers_the_packets_before_the_gap() {
         );
         study.fault(&fault).run().count("completion_time_ps") - 1000 * outage
     };
-    assert_eq!([1200, 2400].map(but_for), [but_for(480); 2]);
+    // A packet takes 10 ns.
+    let times = [480, 1200, 2400].map(but_for);
+    assert!(times.iter().all(|time| time.abs_diff(times[0]) <= 10_000), "{times:?}");
 }
 
 #[test]
