@@ -10,18 +10,11 @@ use warpsim_recovery::{Announcement, HostId, timeouts};
 use super::Launcher;
 use super::failures::LeaderFailures;
 use super::place::{Place, Places};
-use super::recorder::Recorder;
+use super::recorder::{HeldBack, Recorder};
 use super::supervisor::Supervisor;
 
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A commit that is to be shown once it is recorded, unless that is after its `end`.
-pub(super) struct HeldBack {
-    pub commit: CommitDelta,
-    pub since: Instant,
-    pub end: Option<Instant>,
-}
 
 impl Launcher<'_> {
     pub(super) fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {

@@ -29,6 +29,13 @@ const LOOK_SHARE: u32 = 10;
 /// The pause after each record that is read again.
 const SCRUB_PAUSE: Duration = Duration::from_millis(16);
 
+/// A commit that is to be shown once it is recorded, unless that is after its `end`.
+pub(super) struct HeldBack {
+    pub commit: CommitDelta,
+    pub since: Instant,
+    pub end: Option<Instant>,
+}
+
 /// Reads the records again and again. Only the latest is needed, so a later one takes the place of any that is damaged.
 async fn discard_damaged(store: &Store) {
     let mut named = BTreeSet::new();

@@ -147,7 +147,7 @@ pub(crate) async fn mark(
         return Err(Failure::Transient("the run's id has vanished from the shared store".into()));
     }
     let latest = all.last().map_or(time, |&(latest, _)| latest);
-    Ok(Marks { latest, overtaken: all.range(..(time, 0)).copied().collect() })
+    Ok(Marks { latest, overtaken: all.range(..(time, 0)).copied().collect(), is_first: all.len() == 1 })
 }
 
 /// Checks, before a commit is recorded, that the store has its checkpoint. That each writer says so is not enough, since

@@ -99,7 +99,7 @@ impl Session {
         if self.found.0 != epoch.floor {
             self.found = (epoch.floor, cx.now);
         }
-        (cx.config.shared_store || cx.config.authority == AuthorityKind::Etcd)
+        (self.store.has_other_marks || cx.config.authority == AuthorityKind::Etcd)
             && epoch.committed.is_none()
             && cx.me.last_commit.map_or(Time::ZERO, |last| last.time) < epoch.floor
             && cx.now < self.found.1 + timeouts::LEASE

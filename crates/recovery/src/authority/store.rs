@@ -29,6 +29,8 @@ pub(crate) struct Store {
     pub found: BTreeMap<RunId, Time>,
     /// The last commit under any name that the disks remember the run to have had.
     pub under_former_names: Time,
+    /// Whether any line had been marked before one of its own. If not, no launcher can have one yet to show.
+    pub has_other_marks: bool,
     /// The former ids that it has had its host look for.
     sought: BTreeSet<RunId>,
     /// This leader's name, unless an etcd keeps the lines of all leaders in order.
@@ -91,7 +93,8 @@ impl Store {
         }
     }
 
-    pub fn hear_answer(&mut self, mark: Mark, Marks { latest, overtaken }: Marks, cx: &Context) {
+    pub fn hear_answer(&mut self, mark: Mark, Marks { latest, overtaken, is_first }: Marks, cx: &Context) {
+        self.has_other_marks |= !is_first;
         let leases = timeouts::STORE_LEASE + cx.out.lease.until_last_line();
         let may_have_lease = |&(time, author): &(Time, u64)| time >= self.marked && author != mark.author;
         if overtaken.iter().any(may_have_lease) {

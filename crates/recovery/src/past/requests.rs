@@ -110,4 +110,6 @@ pub struct Marks {
     pub latest: Time,
     /// The times and authors of the earlier marks, which have now been removed if the store allows that.
     pub overtaken: Vec<(Time, u64)>,
+    /// Whether there was no other mark.
+    pub is_first: bool,
 }

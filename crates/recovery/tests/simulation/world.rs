@@ -480,9 +480,10 @@ impl World {
                 let Disk { marks, keeps_marks, .. } = &mut places[1].1;
                 marks.insert((mark.time, mark.author));
                 let overtaken = marks.range(..(mark.time, 0)).copied().collect();
+                let is_first = marks.len() == 1;
                 marks.retain(|&(time, _)| time >= mark.time || *keeps_marks);
                 let latest = marks.last().unwrap().0;
-                process.inbox.push_back(Input::StoreMarked(mark, Marks { latest, overtaken }));
+                process.inbox.push_back(Input::StoreMarked(mark, Marks { latest, overtaken, is_first }));
             }
             DiskTask::Remember(note) => {
                 places[0].1.memory.note(note);

@@ -181,7 +181,9 @@ fn a_sequential_run_announces_nothing_below_a_part_of_the_store_that_shares_its_
     let desk = Desk::new();
     interrupt(&desk, Signal::TERM, "--store store");
     let other = "0".repeat(32);
-    desk.shell(&format!("cd store/*/*; cp -r * {other}; touch {other}/commits/9000000000000-1"));
+    desk.shell(&format!(
+        "cd store/*/*; cp -r $(ls | grep -v ^id-) {other}; touch {other}/commits/9000000000000-1"
+    ));
     assert_eq!(commits_at_a_signal(&desk, "out"), [0u64; 0]);
 }
 
