@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import pytest
-
 import warpsim
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
