@@ -32,6 +32,14 @@ use crate::{Damaged, DataFile, Entry, Error, FileId, Hangs, JobMark, checksum, h
 /// A record with no more ranges of rows than this fits in one block of a disk, so abridging it would gain nothing.
 const SHORT_RECORD: usize = 256;
 
+/// How a file has failed.
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    Damaged,
+    /// Any other call on it may hang too, so it is not even pruned.
+    Unreadable,
+}
+
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
 pub struct Store {
@@ -56,7 +64,7 @@ pub struct Store {
     listed_files: Arc<Mutex<BTreeSet<CheckpointFileId>>>,
     /// In a shared store, the checkpoints of which this process has written files, until it prunes them.
     written: Arc<Mutex<BTreeSet<CheckpointId>>>,
-    passed_over: Arc<Mutex<BTreeMap<Entry, passed_over::Flaw>>>,
+    passed_over: Arc<Mutex<BTreeMap<Entry, Flaw>>>,
     records: Arc<Mutex<Records>>,
     packs: Arc<Mutex<Packs>>,
     hangs: Arc<Hangs>,

@@ -5,16 +5,8 @@ use std::collections::BTreeSet;
 
 use warpsim_catalog::{CheckpointId, PieceRange, Unread};
 
-use super::{Store, lock};
+use super::{Flaw, Store, lock};
 use crate::{Entry, Error, FileId};
-
-/// How a file has failed.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Flaw {
-    Damaged,
-    /// Any other call on it may hang too, so it is not even pruned.
-    Unreadable,
-}
 
 impl Store {
     /// Passes a file over, if it is to blame for this error. Returns whether that is news.
