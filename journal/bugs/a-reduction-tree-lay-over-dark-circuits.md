@@ -6,9 +6,14 @@
 
 **Cause.** The tree was planned on the topology, which has every link that could be lit.
 
-**Fix.** A tree takes the links that join its group for longest from its entry's start on, and goes round dark ones. If the circuits move the group's paths before the entry could have ended, the scenario is refused.
-Where they cut the group in two, it is not: any algorithm then waits, and `gave_up` names the dark link.
+**Fix.** A tree takes the links that join its group for longest from its entry's start on, and goes round dark ones. Where circuits cut the group in two, it waits, and `gave_up` names the dark link.
 
-**Test.** `a_reduction_keeps_to_links_that_stay_lit_or_is_refused`.
+**Test.** `a_reduction_keeps_to_links_that_stay_lit`.
 
-**What is left.** An entry's end, and the start of one that follows another, are known only at their earliest. A job that the network holds up past a change of circuits can still lose its tree, as it does to a fault.
+**What an independent test found in the first fix.**
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A change of circuits at 1 s made a reduction of microseconds seven times as slow. | The tree was to last for ever. | It need only last until all traffic would be over if each packet went alone. | `circuits_that_change_long_after_the_traffic_leave_a_reduction_its_direct_links` |
+| A job was refused for a change that came while it computed, after its last reduction. | The refusal went by the entry's earliest end, which says nothing sure. | Nothing is refused. A tree that goes dark in use leaves the job `unfinished`, as after a fault. | `circuits_may_move_while_a_job_computes_after_its_last_reduction` |
+| `check` took ten times as long with 512 groups. | Each group listed all circuits anew. | They share the list. | none, since it is only time |

@@ -2,7 +2,8 @@
 
 mod tree;
 
-use std::ops::{Index, Range};
+use std::ops::Index;
+use std::rc::Rc;
 
 use foldhash::HashMap;
 use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, impossible};
@@ -11,7 +12,7 @@ use warpsim_net_base::link::LinkKind;
 use warpsim_net_base::scenario::keys::Keys;
 use warpsim_net_workload::reduction::{Group, TreeId};
 
-use self::tree::{Branch, Planner};
+use self::tree::{Branch, Lit, Planner};
 use crate::circuits::Circuits;
 use crate::parts::Parts;
 use crate::scenario::Scenario;
@@ -41,12 +42,12 @@ pub struct Forest {
 }
 
 impl Forest {
-    /// The trees are to last for their entries' `periods`, which only `circuits` need.
+    /// Only `circuits` need the entries' `starts`, and the `horizon` by which all traffic is over.
     pub fn new(
         groups: Vec<Group>,
         given: &Scenario,
         network: Parts,
-        (circuits, periods): (&Circuits, &[Range<Time>]),
+        (circuits, starts, horizon): (&Circuits, &[Time], Time),
         max_retries: u32,
         timeout_between: impl Fn([EndpointId; 2]) -> Option<Time>,
         inputs: &mut dyn Inputs,
@@ -61,14 +62,19 @@ impl Forest {
         } else if buffer.is_some() && !is_enabled {
             inputs.ignore("router.reduction_buffer", "`router.reduction` is not set");
         }
-        let mut planner = Planner::new(network.topology);
+        let (mut planner, mut lit_from) = (Planner::new(network.topology), HashMap::default());
         let trees = groups.into_iter().map(|group| {
             let homes = Vec::from_iter(group.endpoints.iter().map(|&it| network.placement.home(it).0));
-            let period = periods.get(group.entry.index()).cloned().unwrap_or_default();
-            let lit_from =
-                |planner: &mut Planner, time| planner.keep_to_lit(&homes, &circuits.lit_until(time));
-            let times = circuits.settled_times(period.start).filter(|_| !circuits.are_none());
-            let lit_until = times.map(|time| lit_from(&mut planner, time)).find(|&until| until > Time::ZERO);
+            let start = starts.get(group.entry.index()).copied().unwrap_or_default();
+            // Where circuits cut a group in two, it waits for them.
+            for time in circuits.settled_times(start).filter(|_| !circuits.are_none()) {
+                let lit = lit_from
+                    .entry(time)
+                    .or_insert_with(|| Rc::new(Lit::new(circuits.lit_until(time), horizon)));
+                if planner.keep_to_lit(&homes, lit) > Time::ZERO {
+                    break;
+                }
+            }
             let branches = planner.plan(&homes).map_err(|rank| {
                 let [first, other] =
                     [0, rank].map(|it| network.placement.names.endpoint(group.endpoints[it]));
@@ -79,19 +85,7 @@ impl Forest {
                     "give each group whole servers, or use another algorithm",
                 )
             })?;
-            // Where circuits cut a group in two, any algorithm waits for them.
-            if let Some(dark) = lit_until.filter(|&time| time < period.end)
-                && circuits.settled_times(dark).take(1).any(|time| lit_from(&mut planner, time) > Time::ZERO)
-            {
-                let problem = format!(
-                    "at {dark} the circuits move a group's paths while it reduces, and its tree can't follow"
-                );
-                let fix = format!(
-                    "keep some tree of links lit until {} at least, or use another algorithm",
-                    period.end
-                );
-                return Err(Invalid::new(algorithm(&group), problem, fix));
-            } else if branches.values().any(|it| 2 * it.depth + 1 > MOST_HOPS.into()) {
+            if branches.values().any(|it| 2 * it.depth + 1 > MOST_HOPS.into()) {
                 let problem = format!("the way to the tree's root and back has over {MOST_HOPS} switches");
                 return Err(Invalid::new(algorithm(&group), problem, "use smaller groups"));
             }

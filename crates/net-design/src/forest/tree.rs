@@ -4,9 +4,10 @@
 //! other trees use. The first ranks may so leave a later one only a busy link. Then further trees are tried, each avoiding the links of
 //! those before it, and the one whose busiest link has the fewest trees is kept. The root is then the tree's centre.
 //!
-//! Among circuits it takes only the links that stay lit for as long as any tree can. A path is then the shortest over those.
+//! Among circuits it takes only the links that stay lit until the traffic is surely over, or for as long as any tree can. A path is then the shortest over those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use foldhash::HashMap;
 use warpsim_model::Time;
@@ -37,34 +38,51 @@ type Path = Vec<(RouterId, PortId)>;
 /// How many trees use each port.
 type Uses = HashMap<(RouterId, PortId), u32>;
 
+/// When ports next go dark.
+#[derive(Default)]
+pub struct Lit {
+    until: BTreeMap<(RouterId, PortId), Time>,
+    /// All those times, ascending, but zero.
+    times: Vec<Time>,
+    earliest: Option<Time>,
+}
+
+impl Lit {
+    /// A port that goes dark only after the `horizon` is as good as one that never does.
+    pub fn new(mut until: BTreeMap<(RouterId, PortId), Time>, horizon: Time) -> Self {
+        until.retain(|_, time| *time <= horizon);
+        let times = BTreeSet::from_iter(until.values().copied().chain([Time::MAX]));
+        let earliest = until.values().copied().min();
+        Self { until, times: Vec::from_iter(times.range(Time(1)..).copied()), earliest }
+    }
+}
+
 pub struct Planner<'a> {
     topology: &'a dyn Topology,
     uses: Uses,
-    /// The ports that the present tree must do without.
-    dark: BTreeSet<(RouterId, PortId)>,
+    lit: Rc<Lit>,
+    /// The present tree must do without the ports that go dark before this time.
+    needed_until: Time,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(topology: &'a dyn Topology) -> Self {
-        Self { topology, uses: HashMap::default(), dark: BTreeSet::new() }
+        Self { topology, uses: HashMap::default(), lit: Rc::default(), needed_until: Time::ZERO }
     }
 
-    /// Keeps the next tree to the links that join these switches for longest, where ports are `lit_until` some times. Returns
-    /// until when that is.
-    pub fn keep_to_lit(
-        &mut self,
-        homes: &[RouterId],
-        lit_until: &BTreeMap<(RouterId, PortId), Time>,
-    ) -> Time {
-        let times = BTreeSet::from_iter(lit_until.values().copied().chain([Time::ZERO, Time::MAX]));
-        let times = Vec::from_iter(times);
-        let dark_before = |time| lit_until.iter().filter(move |it| *it.1 < time).map(|it| *it.0).collect();
-        let lasting = times[1..].partition_point(|&time| {
-            self.dark = dark_before(time);
+    /// Keeps the next tree to the links that join these switches for longest. Returns until when that is.
+    pub fn keep_to_lit(&mut self, homes: &[RouterId], lit: &Rc<Lit>) -> Time {
+        self.lit = lit.clone();
+        let lasting = lit.times.partition_point(|&time| {
+            self.needed_until = time;
             self.grow(homes, &Uses::default()).is_ok()
         });
-        self.dark = dark_before(times[lasting]);
-        times[lasting]
+        self.needed_until = lit.times[..lasting].last().copied().unwrap_or_default();
+        self.needed_until
+    }
+
+    fn is_too_early(&self, dark_at: Option<Time>) -> bool {
+        dark_at.is_some_and(|time| time < self.needed_until)
     }
 
     /// The tree for ranks at these switches. It fails with a rank that has no path to the first.
@@ -97,7 +115,7 @@ impl<'a> Planner<'a> {
             let shortest = |at| Vec::from_iter(self.topology.next_hops(Trip { at, ..trip }).iter());
             let any = |at| Vec::from_iter((0..self.topology.ports(at)).map(PortId));
             let round_the_dark =
-                || (!self.dark.is_empty()).then(|| self.way_into(&tree, home, any, tried))?;
+                || self.is_too_early(self.lit.earliest).then(|| self.way_into(&tree, home, any, tried))?;
             for (router, port) in
                 self.way_into(&tree, home, shortest, tried).or_else(round_the_dark).ok_or(rank)?
             {
@@ -133,7 +151,10 @@ impl<'a> Planner<'a> {
             let mut next = BTreeMap::new();
             reached.extend(level.keys().copied());
             for (&at, &(uses, _)) in level {
-                for port in ports(at).into_iter().filter(|&port| !self.dark.contains(&(at, port))) {
+                for port in ports(at)
+                    .into_iter()
+                    .filter(|&port| !self.is_too_early(self.lit.until.get(&(at, port)).copied()))
+                {
                     let Some(wire) = self.topology.wire(at, port).filter(|it| !reached.contains(&it.router))
                     else {
                         continue;

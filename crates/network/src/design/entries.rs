@@ -1,8 +1,6 @@
 //! From a scenario's traffic entries to their patterns.
 
 use std::cell::RefCell;
-use std::ops::Range;
-
 use warpsim_model::{Inputs, Invalid, Time};
 use warpsim_net_base::ids::EntryId;
 use warpsim_net_base::scenario::keys::Keys;
@@ -76,13 +74,19 @@ pub fn often_reacts(traffic: &[Box<dyn warpsim_net_workload::traffic::AnyPattern
     32.0 * reactions.sum::<f64>() >= traffic.iter().map(|pattern| pattern.volume().packets).sum()
 }
 
-/// When each entry would begin and end, if the network held nothing up.
-pub fn least_periods(network: &Network) -> Vec<Range<Time>> {
-    let mut periods = Vec::<Range<Time>>::new();
+/// When each entry would begin if the network held nothing up, and when all would be over even if each packet went alone,
+/// through every router and back.
+pub fn starts_and_horizon(network: &Network) -> (Vec<Time>, Time) {
+    let (mut starts, mut ends, mut packets) = (Vec::new(), Vec::<Time>::new(), 0.0);
     for (pattern, scope) in network.traffic.iter().zip(&network.traffic_scopes) {
-        let (volume, shift) =
-            (pattern.volume(), scope.after.map_or(Time::ZERO, |before| periods[before].end));
-        periods.push(shift.saturating_add(volume.start)..shift.saturating_add(volume.end));
+        let (volume, shift) = (pattern.volume(), scope.after.map_or(Time::ZERO, |before| ends[before]));
+        starts.push(shift.saturating_add(volume.start));
+        ends.push(shift.saturating_add(volume.end));
+        packets += volume.packets;
     }
-    periods
+    let (links, topology) = (&network.links, network.parts().topology);
+    let wait = links.kinds().iter().map(|link| link.latency + link.delay).max().unwrap_or_default();
+    let round_trip =
+        2.0 * f64::from(topology.shape().routers + 1) * (wait + links.longest_packet_time).0 as f64;
+    (starts, ends.into_iter().max().unwrap_or_default().saturating_add(Time((packets * round_trip) as u64)))
 }

@@ -213,12 +213,16 @@ impl FromScenario for Network {
         let timeout = |ends @ [first, _]: [_; 2]| {
             Some(nic?.terms(ends, first, Some(Time::ZERO), Way::default(), parts).timeout)
         };
-        let periods = if network.circuits.are_none() { Vec::new() } else { entries::least_periods(&network) };
+        let (starts, horizon) = if network.circuits.are_none() {
+            Default::default()
+        } else {
+            entries::starts_and_horizon(&network)
+        };
         network.forest = Forest::new(
             reducing,
             &given,
             parts,
-            (&network.circuits, &periods),
+            (&network.circuits, &starts, horizon),
             max_retries,
             timeout,
             inputs,

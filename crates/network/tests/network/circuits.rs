@@ -105,7 +105,7 @@ fn circuits_that_overlap_or_name_no_link_are_refused() {
 }
 
 #[test]
-fn a_reduction_keeps_to_links_that_stay_lit_or_is_refused() {
+fn a_reduction_keeps_to_links_that_stay_lit() {
     const RING: &str = "[[0, 1], [1, 2], [2, 3], [3, 4], [4, 5], [5, 0]]";
     const OTHERS: &str = "[[0, 2], [2, 4], [4, 0], [1, 3], [3, 5], [5, 1], [0, 3], [1, 4], [2, 5]]";
     let both = format!("{}, {}", &RING[..RING.len() - 1], &OTHERS[1..]);
@@ -126,6 +126,31 @@ fn a_reduction_keeps_to_links_that_stay_lit_or_is_refused() {
         assert!(outcome.delivered_everything() && outcome.count("reduction/lost") == 0, "{}", outcome.text);
         assert!(outcome.count("completion_time_ps") < 100_000_000, "{}", outcome.text);
     }
-    let refusal = study(&[("0us", RING), ("5us", OTHERS)], "0us").build().err().expect("no tree lasts");
-    assert_eq!(refusal.key, "traffic.0.algorithm");
+    let moved = study(&[("0us", RING), ("5us", OTHERS)], "0us").run();
+    assert!(moved.json["outcome"] == "unfinished" && moved.warns_of("gave_up"), "{}", moved.text);
+}
+
+#[test]
+fn circuits_may_move_while_a_job_computes_after_its_last_reduction() {
+    let outcome = Study::new("topology = { kind = 'hyperx', dimensions = [3], endpoints_per_router = 2 }")
+        .with("circuits = [{ connect = [[0, 1], [0, 2]] }, { at = '500us', connect = [[0, 1], [1, 2]] }]")
+        .with("router.reduction = true")
+        .traffic("kind = 'allreduce', algorithm = 'in-network', size = '64KiB', compute = '1ms'")
+        .run();
+    assert_eq!(outcome.json["outcome"], "completed");
+}
+
+#[test]
+fn circuits_that_change_long_after_the_traffic_leave_a_reduction_its_direct_links() {
+    let all = Vec::from_iter((0..8).flat_map(|one| (one + 1..8).map(move |other| [one, other])));
+    let ring = Vec::from_iter((0..8).map(|one| [one, (one + 1) % 8]));
+    let time = |later: &[[u32; 2]]| {
+        Study::new("topology = { kind = 'hyperx', dimensions = [8], endpoints_per_router = 2 }")
+            .with(&format!("circuits = [{{ connect = {all:?} }}, {{ at = '1s', connect = {later:?} }}]"))
+            .with("router.reduction = true")
+            .traffic("kind = 'allreduce', algorithm = 'in-network', size = '8B', iterations = 10")
+            .run()
+            .count("completion_time_ps")
+    };
+    assert_eq!(time(&ring), time(&all));
 }
