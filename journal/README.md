@@ -565,6 +565,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Once a large trace had moved, --until removed the partial result](bugs/moved-large-trace-lost-the-partial-result.md)
 - [--until succeeded without tables if the logins dropped](bugs/partial-result-lacked-its-tables.md)
 - [A refused command had already changed its folder](bugs/refused-commands-changed-their-folders.md)
+- [An estimate removed packets that were set aside](bugs/an-estimate-removed-packets-that-were-set-aside.md)
 
 ### Routers, routing and deadlock
 

@@ -6,6 +6,7 @@ use std::time::Instant;
 use miette::miette;
 use serde_json::{Value, json};
 use warpsim_model::Summary;
+use warpsim_run_folder::set_aside;
 use warpsim_runtime::Job;
 
 use crate::arguments::Run;
@@ -115,13 +116,14 @@ fn refuse_flags_for_packets(arguments: &Run) -> Result<(), Failure> {
     })
 }
 
-/// An estimate never takes the place of packets, even with `--overwrite`: they may have taken days.
+/// An estimate never takes the place of packets, even with `--overwrite` or if they are set aside: they may have taken days.
 fn refuse_packets(out: &Path) -> Result<(), Failure> {
-    match directory::first_taken(out, &[VERDICT, &[PARTIAL, HOSTS, LAUNCHER]].concat())? {
-        Some(name) => Err(directory::occupied(
-            out,
-            &format!("a run of packets ({name}), which an estimate must not be mixed with"),
-        )),
-        None => Ok(()),
+    for folder in [out.into()].into_iter().chain(set_aside::runs_in(out)) {
+        if let Some(name) = directory::first_taken(&folder, &[VERDICT, &[PARTIAL, HOSTS, LAUNCHER]].concat())?
+        {
+            let what = format!("a run of packets ({name}), which an estimate must not be mixed with");
+            return Err(directory::occupied(&folder, &what));
+        }
     }
+    Ok(())
 }

@@ -319,3 +319,19 @@ fn a_signal_keeps_both_the_old_run_and_a_checkpoint_that_has_no_commit() {
     assert!(desk.run("--out out --overwrite").stdout.contains(r#""already_finished":true"#));
     assert_eq!(desk.read("out/result.json"), result);
 }
+
+#[test]
+fn an_estimate_spares_the_packets_that_a_killed_overwrite_has_set_aside() {
+    let desk = Desk::new();
+    desk.run("--out out --sequential");
+    let result = desk.read("out/result.json");
+    let other = "run design.toml --out out --set traffic.0.size=1GiB";
+    let running = desk.start(&format!("{other} --sequential --overwrite"));
+    let is_replaced =
+        || ["job.json", "warpsim-replaced/1/job.json"].map(|it| desk.path("out").join(it).exists());
+    wait_until("it is set aside", || (is_replaced() == [true; 2]).then_some(()));
+    drop(running);
+    desk.call(&format!("{other} --fidelity flow")).ends_with(2, "a run of packets");
+    desk.run("--out out --sequential");
+    assert!(desk.read("out/result.json") == result);
+}
