@@ -12,10 +12,16 @@ const NEGLIGIBLE: f64 = 0.05;
 /// count all that they carry, so it then lasts until the network is quiet.
 pub(crate) fn find(totals: &Totals, network: &Network) -> Time {
     let (last, transport, packets) = (totals.last_delivery, &network.transport, &totals.series.sum);
-    let late: u64 = totals.setbacks.bins().filter(|&(time, _)| time > last.0).map(|(_, count)| count).sum();
+    let late = totals.setbacks.most_above(last.0);
     let payload = packets.payload.checked_div(packets.delivered).map_or(transport.mtu, |mean| mean as u32);
     let size = f64::from(transport.wire_bytes(payload)) / f64::from(transport.largest_packet());
     let busy = late as f64 * size * network.links.longest_packet_time.0 as f64;
     let is_negligible = busy <= NEGLIGIBLE * network.recording.window.length(last).0 as f64;
-    if is_negligible { last } else { last.max(totals.last_sending) }
+    // Retries for a message that never arrives all head for one place. Mere duplicates go where the rest of the traffic went.
+    let has_all = totals.entries.values().all(|messages| messages.delivered == messages.sent);
+    if is_negligible || has_all && late as f64 <= NEGLIGIBLE * packets.sent as f64 {
+        last
+    } else {
+        last.max(totals.last_sending)
+    }
 }

@@ -142,6 +142,11 @@ impl Histogram {
         self.bins().find(reaches_rank).map_or(self.max, |(value, _)| value)
     }
 
+    /// How many values may be above this one. All that share its bin count, unless it is the largest.
+    pub fn most_above(&self, value: u64) -> u64 {
+        self.bins.iter().skip(bin_of(value)).filter(|_| value < self.max).sum()
+    }
+
     /// The middle and the count of each bin that is not empty, ascending.
     pub fn bins(&self) -> impl Iterator<Item = (u64, u64)> {
         self.bins.iter().enumerate().filter(|(_, count)| **count > 0).map(|(bin, &count)| {

@@ -135,18 +135,16 @@ impl Tracer<'_> {
         ranking.sort_unstable();
         let delays = ranking.iter().map(|&(Reverse((_, delay)), _)| delay);
         let (all, most) = (delays.clone().map(|delay| delay as f64).sum(), delays.max().unwrap_or(0));
-        let matters = |(Reverse((is_fatal, delay)), _): &&(Reverse<(bool, u128)>, _)| {
-            *is_fatal || *delay >= most / NEGLIGIBLE
-        };
+        let (fatal, others) =
+            ranking.split_at(ranking.partition_point(|(Reverse((is_fatal, _)), _)| *is_fatal));
+        let others =
+            &others[..others.partition_point(|(Reverse((_, delay)), _)| *delay >= most / NEGLIGIBLE)];
+        // Neither sort may crowd the other out.
+        let listed = fatal.iter().take(MOST_CAUSES - others.len().min(MOST_CAUSES / 2)).chain(others);
         let slowest = self.slowest.iter();
         Findings {
             since_ps: self.since.0,
-            causes: ranking
-                .iter()
-                .filter(matters)
-                .take(MOST_CAUSES)
-                .map(|&(_, root)| self.cause(root, all))
-                .collect(),
+            causes: listed.take(MOST_CAUSES).map(|&(_, root)| self.cause(root, all)).collect(),
             undelivered,
             slowest: slowest.map(|(&(latency, (from, _)), it)| self.message(from, latency.0, it)).collect(),
         }

@@ -132,3 +132,44 @@ fn no_packet_is_quicker_than_in_an_idle_network() {
             .map(|it| format!("a message has the latencies {it:?}"))
     });
 }
+
+const TREE: &str = "topology = { kind = 'clos', children = [8, 8], parents = [1, 8] }
+    links = { bandwidth = '100Gbps', latency = { endpoint = '100ns', global = '300ns' } }";
+
+fn window_length(run: &Outcome) -> u64 {
+    run.count("measuring_window_ps/to") - run.count("measuring_window_ps/from")
+}
+
+#[test]
+fn retries_keep_the_window_open_however_late_the_traffic_starts() {
+    let lengths = [0, 10_000_000, 10_030_000, 77_000_000, 900_000_000].map(|start| {
+        let study = Study::whole(&format!(
+            "{TREE}
+            router = {{ kind = 'ethernet', delay = '100ns' }}
+            transport.kind = 'uet'
+            traffic = [{{ kind = 'alltoall', size = '5KB', start = '{start}us' }}]
+            faults = [{{ kind = 'link-down', endpoint = 3, at = '{}us' }}]",
+            start + 4
+        ));
+        window_length(&study.run())
+    });
+    assert!(lengths.iter().all(|length| length.abs_diff(lengths[0]) < lengths[0] / 2), "{lengths:?}");
+}
+
+#[test]
+fn a_few_lost_acknowledgements_do_not_keep_the_window_open() {
+    let mut duplicates = 0;
+    for at in 40..48 {
+        let run = Study::whole(&format!(
+            "{TREE}
+            router = {{ delay = '100ns', buffer = '64KiB' }}
+            routing.kind = 'adaptive'
+            traffic = [{{ kind = 'permutation', arrivals = 'together', messages = 1, size = '512KiB' }}]
+            faults = [{{ kind = 'link-down', routers = [0, 8], at = '{at}us', silent = true }}]"
+        ))
+        .run();
+        assert!(window_length(&run) <= run.count("completion_time_ps"), "{}", run.text);
+        duplicates = duplicates.max(run.count("packets/retransmitted"));
+    }
+    assert!(duplicates > 0);
+}

@@ -208,6 +208,7 @@ fn a_window_that_is_widened_for_a_fault_opens_before_it_and_measures_what_is_cre
     let mut under_way =
         rows.iter().filter(|&&[created, delivered]| (created..delivered).contains(&100_000_000));
     assert!(under_way.clone().count() > 0 && under_way.all(|[created, _]| from <= *created));
+    assert!(from > 50_000_000, "it opens at {from}");
     let measured = Vec::from_iter(rows.iter().filter(|[created, _]| (from..to).contains(created)));
     let sum: u64 = measured.iter().map(|[created, delivered]| delivered - created).sum();
     assert_near(outcome.real("message_latency_ps/mean"), sum as f64 / measured.len() as f64, 1e-6);

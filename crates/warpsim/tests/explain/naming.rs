@@ -78,3 +78,19 @@ fn a_link_that_earlier_messages_fill_is_blamed_for_later_ones() {
         assert_eq!([&message["traffic"], &cause["to"], &cause["traffic"]], [1, 0, 0], "{late}");
     }
 }
+
+#[test]
+fn many_links_that_lose_a_message_leave_room_for_the_bottleneck() {
+    let run = run(&format!(
+        "{}\n{CREDITS}
+        transport.kind = 'none'
+        traffic = [
+          {{ kind = 'uniform', load = 0.1, size = '1KiB', duration = '200us' }},
+          {{ kind = 'incast', endpoints.list = [1, 2, 3, 4, 5], to = [0], load = 0.9, size = '4KiB', duration = '200us' }},
+        ]",
+        TREE.replace("bandwidth", "loss = 0.002, bandwidth")
+    ));
+    let findings = explain(&run, "");
+    let has = |reason| list(&findings["causes"]).iter().any(|cause| cause["reason"] == reason);
+    assert!(has("corrupting packets") && has("congested"), "{}", findings["causes"]);
+}
