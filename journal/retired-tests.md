@@ -71,7 +71,7 @@ The row of the guides' pages was not checked. The others are as strict, or have 
 
 ## With one account of a rank
 
-These pinned [wrong values](one-account-of-a-rank.md), and now pin the right ones as exactly. None has been checked independently yet.
+These pinned [wrong values](one-account-of-a-rank.md), and now pin the right ones as exactly.
 
 | test | change |
 | --- | --- |
@@ -108,3 +108,15 @@ The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` 
 | `a_recovery_gets_through_with_as_many_rows…` | It counts the rows in the plan's record, since the plan no longer says where they are. |
 | `an_object_that_s3_refuses_is_unreadable…` | Its bucket refused every read, which is now an outage. It has both cases. |
 | `every_run_can_be_explained` | It demanded that a message's `source` be the endpoint of its first hop, which named the forwarder. It now allows them to differ only in a run that forwards. That is **weaker** there, and `a_forwarded_message_is_named_by_its_own_source` pins the right source. |
+
+## An independent reading of these changes
+
+It read every change to an older test between 0.3.0 and `fd96487e`, and the ports of the review's scripts. It found no loosening that hides a bug. It did not see `every_run_can_be_explained` or `most_copied` as they now are, nor anything below.
+
+- The test of a window that is widened for a fault had no lower bound on its start, which it now has, and `mpi_goes_by_its_thresholds` did not pin its new threshold.
+- `what_is_sent_after_the_last_delivery…` has a tolerance of 0.05, and no longer reaches the cap at 1.
+- Three ports of the shelf's scripts waited for a folder, and not for a commit in it. They now wait for a commit.
+- Two changes had not been listed. In the engine's simulation a frame with a bad time or event is now a failed fast path, and no panic; that is still caught, but for seeds with a planted flaw.
+  In the recovery's simulation, the new law in `hand_overs.rs` lets a launcher drop late lines, and so can't see hosts that announce below its record.
+
+`a_reduction_keeps_to_links_that_stay_lit_or_is_refused` was never released. Its refusal [was wrong](bugs/a-reduction-tree-lay-over-dark-circuits.md), so it now demands `unfinished` and `gave_up` of that case.
