@@ -87,7 +87,7 @@ These pinned [wrong values](one-account-of-a-rank.md), and now pin the right one
 
 `a_sender_with_endless_retries_gives_up_before_time_runs_out` demanded that a sender with retries left give up after 53 days, which [was the bug](bugs/counts-and-time-ended-in-silence.md).
 `a_sender_with_endless_retries_meets_the_end_of_time` replaces it. The run must still end, and now at the simulator's stated limit.
-The random suite no longer gives `hpcc` class weights, since that pair is refused.
+The random suite no longer gives `hpcc` class weights, since that pair is refused. For the same reason it gives an A100 no FP8.
 
 | test | what changed |
 | --- | --- |

@@ -13,6 +13,11 @@ pub fn vary(dice: &mut Dice, keys: &mut Value) {
     if has_switches && dice.chance(0.7) {
         keys["servers"]["machine"] = json!(dice.pick(&["dgx-a100", "dgx-h100", "dgx-b200", "gb200-nvl72"]));
         keys["servers"]["scale_up"]["reduction"] = json!(true);
+        // It can't compute in FP8.
+        if keys["servers"]["machine"] == "dgx-a100" {
+            let jobs = keys["traffic"].as_array_mut().unwrap().iter_mut();
+            jobs.filter(|job| job["precision"] == "fp8").for_each(|job| job["precision"] = json!("bf16"));
+        }
     }
     if dice.chance(0.5) {
         keys["host"]["library"] = library(dice);
