@@ -83,6 +83,10 @@ impl Collection {
         found.map_or(Time::ZERO, |found| found.commit.time())
     }
 
+    pub fn offerers(&self) -> BTreeSet<HostId> {
+        self.offers.keys().copied().collect()
+    }
+
     pub fn has_files_on(&self, counts: impl Fn(HostId) -> bool) -> bool {
         self.offers.iter().any(|(&host, offer)| counts(host) && !offer.files.is_empty())
     }

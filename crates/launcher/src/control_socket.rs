@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::socket_peercred;
 use serde::{Deserialize, Serialize};
+use warpsim_catalog::RunId;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
 use warpsim_store::own;
@@ -36,8 +37,9 @@ pub(super) enum Purpose {
     Attach(Login),
     /// It is a host that starts in the same folder, where those of other launches are to stop.
     MakeRoom(StartNumber),
-    /// The run goes on elsewhere, so the hosts of its launcher's earlier starts are to stop.
-    Recall(StartNumber),
+    /// The run goes on elsewhere, so the hosts of its launcher's earlier starts are to stop. So are those of the launcher that it is
+    /// the heir of, unless that is still logged in.
+    Recall { by: StartNumber, heir_of: Option<RunId> },
 }
 
 /// A process that has connected to the socket.

@@ -56,7 +56,7 @@ pub(super) fn find_checkpoint(
     let own = MachineList::of(&asker.fleet, config);
     let start = Start { out, settings: &config.settings, listed: &own.places, asker, signals };
     let (mut former, (lock, is_alone)) =
-        (MachineList::read(&start.records(), own.launcher), start.lock_as_launcher());
+        (read_list(&start.records(), own.launcher)?, start.lock_as_launcher());
     let mut found = gathered.inherit();
     if let Some(former) = &mut former
         && config.launch.copy_of.is_some()
@@ -73,7 +73,14 @@ pub(super) fn find_checkpoint(
     }
     recorder.write_down(own.clone(), former.as_ref())?;
     let lacks_places = former.as_ref().is_none_or(|former| !former.out_of_sight(&start, false).is_empty());
-    let mut recalled = Recalled::default();
+    // New places could do without all the former ones, whose hosts may be unable to start.
+    let may_outgrow = former.as_ref().is_some_and(|former| {
+        !lacks_places
+            && former.copies != IN_STORE
+            && own.places.iter().any(|place| !place.is_among(&former.places))
+            && gathered.sound_time(found.as_ref()) < floor
+    });
+    let (lacks_places, mut recalled) = (lacks_places || may_outgrow, Recalled::default());
     drop(slow);
     if let Some(former) = former.as_mut().filter(|_| lacks_places && is_alone) {
         recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
@@ -89,12 +96,13 @@ pub(super) fn find_checkpoint(
 /// Likewise for a run on this machine alone, unless that has the last commit's checkpoint and the folders of all hosts that made it.
 pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSignals) -> Result<(), Failure> {
     let slow = console::warn_if_disk_is_slow(out);
-    let (name, launcher) = (saved_name(&settings.job), LauncherId::read(out).map(|id| id.run));
-    let Some(mut former) = MachineList::read(&directory::of_launcher(out).join(&name), launcher) else {
+    let (name, id) = (saved_name(&settings.job), LauncherId::read(out));
+    let launcher = id.map(|id| id.run);
+    let Some(mut former) = read_list(&directory::of_launcher(out).join(&name), launcher)? else {
         return Ok(());
     };
     let number = StartNumber { launcher: launcher.unwrap_or_default(), number: u64::MAX };
-    let asker = Asker { fleet: Fleet::local(1)?, name, number };
+    let asker = Asker { fleet: Fleet::local(1)?, name, number, copy_of: id.and_then(|id| id.copy_of) };
     let start = Start { out, settings, listed: &Places::new(), asker: &asker, signals };
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
@@ -115,6 +123,10 @@ pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSign
             .and_then(|all| all.close(&stopped, &BTreeSet::new()));
     }
     Ok(())
+}
+
+fn read_list(records: &Path, launcher: Option<RunId>) -> Result<Option<MachineList>, Failure> {
+    MachineList::read(records, launcher, console::warn).while_("looking for the run's machines")
 }
 
 impl Start<'_> {
@@ -233,10 +245,14 @@ impl MachineList {
         }
         let mut logins = start.asker.log_in(&routes, ForwardingNote::to(start.listed, floor));
         let lacked = if here < floor && self.copies != IN_STORE { floor } else { Time::ZERO };
-        let (collection, mut recalled) =
+        let (mut collection, mut recalled) =
             self.await_offers((&mut logins, &routes), dropped, lacked, start.signals);
-        // Machines that stay may have a single copy, which nobody has read. So whatever is left behind is fetched first.
-        let stays = |route: HostId| routes[route.index()].to.is_among(start.listed);
+        // Machines that stay may have a single copy, which nobody has read. So whatever is left behind is fetched first,
+        // as is whatever lies on a disk that could not take its note, since no host may start there.
+        let stays = |route: HostId| {
+            let Route { to, places } = &routes[route.index()];
+            to.is_among(start.listed) && places.is_subset(&recalled.told)
+        };
         let leaves_files = collection.has_files_on(|route| !stays(route));
         let at_hand = if leaves_files { here } else { here.max(collection.latest_on(stays)) };
         // Its files may be lost, and the next start may not reach these machines.
@@ -246,8 +262,21 @@ impl MachineList {
             console::warn(&format!("the former machines' last commit was not recorded here ({why})"));
         }
         recalled.whole = collection.latest_on(|_| true);
-        if let Err(why) = self.await_files(&mut logins, collection, (gathered, at_hand), start.signals) {
-            console::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+        let began = Instant::now();
+        loop {
+            if let Err(why) =
+                self.await_files(&mut logins, &mut collection, (gathered, at_hand), start.signals)
+            {
+                console::warn(&format!("the former machines' checkpoint was not copied here ({why})"));
+                break;
+            } else if at_hand >= lacked
+                || collection.complete().is_some()
+                || began.elapsed() > timeouts::LISTENING
+                || !renew_offers(&mut logins, &mut collection, start.signals)
+            {
+                break;
+            }
+            recalled.whole = recalled.whole.max(collection.latest_on(|_| true));
         }
         Some(recalled)
     }
@@ -308,7 +337,7 @@ impl MachineList {
     fn await_files(
         &self,
         logins: &mut Logins,
-        mut collection: Collection,
+        collection: &mut Collection,
         (gathered, here): (&Gathered, Time),
         signals: &StopSignals,
     ) -> Result<(), Failure> {
@@ -330,7 +359,7 @@ impl MachineList {
             }
             match logins.poll() {
                 Some((host, Ok(transfer))) => {
-                    intake.take(host, transfer, &mut collection)?;
+                    intake.take(host, transfer, collection)?;
                     heard = Instant::now();
                 }
                 Some((host, Err(_))) => collection.note_lost(|other| other == host),
@@ -338,6 +367,25 @@ impl MachineList {
             }
         }
     }
+}
+
+/// Hosts that were left running prune what they have offered. Returns whether any has committed since.
+fn renew_offers(logins: &mut Logins, collection: &mut Collection, signals: &StopSignals) -> bool {
+    let last = |collection: &Collection| collection.last_commit().map(Commit::time);
+    let (before, mut awaited, began) = (last(collection), collection.offerers(), Instant::now());
+    *collection = Collection::default();
+    awaited.iter().for_each(|&route| logins.send(route, encode(&Transfer::Want(Vec::new()))));
+    while !awaited.is_empty() && began.elapsed() < timeouts::START && signals.strongest().is_none() {
+        match logins.poll() {
+            Some((route, Ok(Transfer::Offer(offer)))) => {
+                awaited.remove(&route);
+                collection.note_offer(route, offer);
+            }
+            Some((route, Err(_))) => _ = awaited.remove(&route),
+            _ => {}
+        }
+    }
+    last(collection) > before
 }
 
 /// What the former machines have said.

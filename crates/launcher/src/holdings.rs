@@ -16,6 +16,7 @@ use crate::records::Stores;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Transfer {
     Offer(Offer),
+    /// A machine that is recalled answers an empty one with a new offer.
     Want(Vec<FileId>),
     /// With its bytes, unless it can't be read.
     File(FileId, Option<ByteBuf>),

@@ -412,8 +412,11 @@ impl RequestHandler {
     /// Serves a new launcher with the same flags. For a later one with others, this host stops to make room.
     fn attach(&self, mut caller: Caller, secret: &Secret) {
         let latest = self.starts().latest;
+        let is_orphan_of = |id| id == Some(latest.launcher) && self.starts().are_all_silent(Instant::now());
         let login = match caller.purpose {
-            Some(Purpose::Recall(by)) if !latest.is_before(by) => return drop(writeln!(caller.output)),
+            Some(Purpose::Recall { by, heir_of }) if !latest.is_before(by) && !is_orphan_of(heir_of) => {
+                return drop(writeln!(caller.output));
+            }
             Some(Purpose::Attach(Login { number, .. }) | Purpose::MakeRoom(number))
                 if caller.secret != *secret && number.is_before(latest) =>
             {

@@ -229,8 +229,12 @@ fn launch_hosts(
         admit_start(out, config.settings.options.until, floor)?;
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         config.number = StartNumber::draw(id.run, &recorder.folder, 0)?;
-        let asker =
-            Asker { fleet: fleet.clone(), name: saved_name(&config.settings.job), number: config.number };
+        let asker = Asker {
+            fleet: fleet.clone(),
+            name: saved_name(&config.settings.job),
+            number: config.number,
+            copy_of: id.copy_of,
+        };
         (recalled, _lock) =
             find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, moved_to), &signals)?;
         _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);

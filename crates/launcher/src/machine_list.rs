@@ -3,10 +3,12 @@
 //! still [owed](super::courier) a note until it has one.
 
 use std::fs::Metadata;
-use std::io::{self, BufReader};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -14,15 +16,19 @@ use warpsim_catalog::RunId;
 use warpsim_model::Time;
 use warpsim_recovery::COPIES;
 use warpsim_run_folder::write_privately;
-use warpsim_store::own;
+use warpsim_store::{own, unless_absent};
 
 use super::fleet::Fleet;
 use super::forwarding::listed;
 use super::place::{Place, Places, machines_of};
 use super::protocol::HostConfig;
 
-/// Beside the launcher's records. Only its owner may read it, since `--launch` may hold a password.
-const FILE: &str = "machines.json";
+/// Beside the launcher's records. Nothing else tells where the run has been, so it has two copies. Only their owner may read them,
+/// since `--launch` may hold a password.
+const FILES: [&str; 2] = ["machines.json", "machines-spare.json"];
+/// How often they are read while that fails, and the pause in between.
+const TRIES: u32 = 6;
+const PAUSE: Duration = Duration::from_secs(1);
 /// No number of machines has all copies of a file that is in a store.
 pub(super) const IN_STORE: usize = usize::MAX;
 
@@ -51,20 +57,46 @@ impl MachineList {
         Self { launcher: config.launch.run, copies, places, ..Self::default() }
     }
 
+    /// What its copies say together. Each that fails is named to `warn`. It is an error if none can be read but one may be sound,
+    /// since the run would pass for one that has had no machines.
+    pub fn read(records: &Path, launcher: Option<RunId>, warn: impl Fn(&str)) -> io::Result<Option<Self>> {
+        let mut tries = 1..TRIES;
+        loop {
+            let (mut list, mut failure) = (None, None);
+            for path in FILES.map(|name| records.join(name)) {
+                match unless_absent(Self::read_copy(&path, launcher)) {
+                    Ok(copy) => list = copy.into_iter().chain(list).reduce(|all, it| all.after(Some(it))),
+                    Err(error) => {
+                        let text = format!("can't read {}: {error}", path.display());
+                        warn(&text);
+                        if error.raw_os_error().is_some() && error.kind() != io::ErrorKind::PermissionDenied {
+                            failure = Some(io::Error::other(text));
+                        }
+                    }
+                }
+            }
+            match failure.filter(|_| list.is_none()) {
+                None => return Ok(list),
+                Some(_) if tries.next().is_some() => thread::sleep(PAUSE),
+                Some(error) => return Err(error),
+            }
+        }
+    }
+
     /// It has its logins only if this `launcher` has written it, where nobody else can. Whoever else could have would choose
     /// a command for this user to run.
-    pub fn read(records: &Path, launcher: Option<RunId>) -> Option<Self> {
-        let file = own::open(&records.join(FILE)).ok()?;
-        let mut list: Self = serde_json::from_reader(BufReader::new(&file)).ok()?;
+    fn read_copy(path: &Path, launcher: Option<RunId>) -> io::Result<Self> {
+        let file = own::open(path)?;
+        let mut list: Self = serde_json::from_str(&io::read_to_string(&file)?)?;
         let is_private = |found: Metadata| found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
-        let is_own = launcher.is_some() && list.launcher == launcher && file.metadata().is_ok_and(is_private);
+        let is_own = launcher.is_some() && list.launcher == launcher && is_private(file.metadata()?);
         for places in [&mut list.places, &mut list.owed] {
             places.retain(Place::is_well_named);
             if !is_own {
                 *places = places.iter().map(Place::without_template).collect();
             }
         }
-        Some(list)
+        Ok(list)
     }
 
     /// With the places of an `earlier` list, any of which may have a later commit than this folder has recorded.
@@ -115,8 +147,8 @@ impl MachineFile {
         let mut additions = self.lock();
         *additions += 1;
         self.known().told.retain(|place| !place.is_among(&listed.places));
-        let found = MachineList::read(&self.records, listed.launcher);
-        (*additions, self.write(listed.clone().after(former).after(found)))
+        let found = MachineList::read(&self.records, listed.launcher, |_| ());
+        (*additions, found.and_then(|found| self.write(listed.clone().after(former).after(found))))
     }
 
     pub fn replace(&self, list: MachineList) -> io::Result<()> {
@@ -130,7 +162,7 @@ impl MachineFile {
         if *now != *additions {
             return Ok(());
         }
-        let found = MachineList::read(&self.records, remaining.launcher).unwrap_or_default();
+        let found = MachineList::read(&self.records, remaining.launcher, |_| ())?.unwrap_or_default();
         // No later launch can reach the nodes of a Slurm job.
         let has_login = |place: &Place| place.template.is_some();
         let can_log_in = remaining.places.iter().any(has_login);
@@ -157,13 +189,14 @@ impl MachineFile {
         if unpaid.owed == self.known().written.owed {
             return Ok(());
         }
-        let found = MachineList::read(&self.records, unpaid.launcher);
+        let found = MachineList::read(&self.records, unpaid.launcher, |_| ())?;
         self.write(MachineList { launcher: unpaid.launcher, ..found.unwrap_or(unpaid) })
     }
 
     fn write(&self, mut list: MachineList) -> io::Result<()> {
         list.owed.retain(|place| !place.is_among(&self.known().told));
-        write_privately(&self.records, FILE, &serde_json::to_vec(&list)?)?;
+        let text = serde_json::to_vec(&list)?;
+        FILES.iter().try_for_each(|name| write_privately(&self.records, name, &text))?;
         self.known().written = list;
         Ok(())
     }

@@ -12,6 +12,7 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_catalog::RunId;
 use warpsim_cluster::{Edits, Error, Launch, Settings, StatusEvent};
 use warpsim_model::Time;
 use warpsim_recovery::{Ending, Memory, ProcessorTimes};
@@ -88,6 +89,8 @@ pub(super) enum Query {
         /// The [name](warpsim_cluster::saved_name) of its checkpoints' folders.
         name: String,
         by: StartNumber,
+        /// The launcher that this one is a copy of, if that is no longer at `out`.
+        heir_of: Option<RunId>,
         /// Where it goes on. A run on the launcher's own machine names none.
         note: ForwardingNote,
     },

@@ -12,7 +12,6 @@ use super::control_socket::{Purpose, stop_other_launches};
 use super::forwarding::{self, ForwardingNote};
 use super::holdings::{Offer, Transfer};
 use super::protocol::{Query, decode, encode};
-use super::starts::StartNumber;
 use crate::failure::{Failure, While};
 use crate::overwrite_order::FolderMark;
 use crate::records::{self, Stores};
@@ -29,14 +28,17 @@ pub fn answer_query() -> Result<(), Failure> {
             let keeps_checkpoints = order.is_none() || order != crate::set_aside::order_in(&settings.out);
             say(&overwrite::give_up(&settings.out, &settings.job, keeps_checkpoints).is_ok())
         }
-        Some(Query::Recall { out, name, by, note }) => {
-            let places = recall(&out, &name, by)?;
+        Some(Query::Recall { out, name, by, heir_of, note }) => {
+            let places = recall(&out, &name, Purpose::Recall { by, heir_of })?;
             let moved_to = ForwardingNote::read(&out, &name, note.after).places;
             let offer = Offer::of(&places, Time::ZERO);
             // A disk that can't be written must still hand over its files.
             let left = ForwardingNote { after: note.after.max(offer.recorded), ..note }.leave(&out, &name);
             say(&Transfer::Offer(Offer { moved_to, has_note: left.is_ok(), ..offer }));
             while let Some(Transfer::Want(files)) = lines.next().as_deref().and_then(decode) {
+                if files.is_empty() {
+                    say(&Transfer::Offer(Offer::of(&places, Time::ZERO)));
+                }
                 files.into_iter().for_each(|id| say(&Transfer::of_file(id, &places)));
             }
         }
@@ -67,9 +69,9 @@ fn try_host(settings: &Settings, launchers_folder: Option<FolderMark>) -> Result
 
 /// Stops the hosts of this launcher's earlier starts, and opens the checkpoints. Any other launcher's hosts have taken the machine
 /// over. They are left running, but their commits count like any others.
-fn recall(out: &Path, name: &str, by: StartNumber) -> Result<Vec<Stores>, Failure> {
+fn recall(out: &Path, name: &str, purpose: Purpose) -> Result<Vec<Stores>, Failure> {
     directory::require_own(out)?;
     Folder::all(out).while_("listing the hosts' folders")?;
-    stop_other_launches(out, &Secret::generate(), Purpose::Recall(by));
+    stop_other_launches(out, &Secret::generate(), purpose);
     Ok(forwarding::folders(out, name).filter_map(|folder| Stores::in_folder(&folder).ok()).collect())
 }

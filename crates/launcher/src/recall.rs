@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use warpsim_catalog::RunId;
+use warpsim_cluster::LauncherId;
 use warpsim_recovery::HostId;
 
 use super::fleet::Fleet;
@@ -18,6 +20,8 @@ pub(super) struct Asker {
     /// The [name](warpsim_cluster::saved_name) of the run's checkpoints' folders.
     pub name: String,
     pub number: StartNumber,
+    /// The id that its folder came with, if that is a copy.
+    pub copy_of: Option<RunId>,
 }
 
 /// One login, with the places that it may lead to. Its number among the routes stands for a host's.
@@ -42,14 +46,22 @@ impl Asker {
         routes.into_iter().map(|(to, places)| Route { to, places }).collect()
     }
 
-    /// Logs in by all these routes, each of which is left the `note`.
+    /// Logs in by all these routes, each of which is left the `note`. A copy only reads at a path where its original still is.
+    /// Elsewhere it takes the original's place, since a move to another disk makes a copy too.
     pub fn log_in<'a>(&'a self, routes: &'a [Route], note: ForwardingNote) -> Logins<'a> {
         let query = |out: &std::path::Path| {
+            let has_original =
+                self.copy_of.is_some() && LauncherId::read(out).map(|id| id.run) == self.copy_of;
             encode(&Query::Recall {
                 out: out.into(),
                 name: self.name.clone(),
                 by: self.number,
-                note: note.clone(),
+                heir_of: self.copy_of.filter(|_| !has_original),
+                note: if has_original {
+                    ForwardingNote::to(&Places::new(), note.after)
+                } else {
+                    note.clone()
+                },
             })
         };
         let mut queries = BTreeMap::<_, std::sync::Arc<str>>::new();

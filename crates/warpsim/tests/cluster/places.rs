@@ -22,8 +22,10 @@ const FIRST: Launch = Launch { folder: "first", login: "ssh", machines: [0, 1, 2
 impl Launch {
     fn start(self, site: &mut Site) {
         let (own, disks, down) = (site.path("own"), site.path("disks"), site.path("down"));
+        let slow = site.path("slow");
         let script = format!(
-            "grep -qsx $2 {down:?} && exit 255; disk={disks:?}/$1-$2-$3; shift 3; mkdir -p $disk
+            "grep -qsx $2 {down:?} && exit 255; grep -qsx $2 {slow:?} && sleep 3
+            disk={disks:?}/$1-$2-$3; shift 3; mkdir -p $disk
             exec unshare --mount sh -c 'mount --bind $0 {own:?}; exec \"$@\"' $disk \"$@\""
         );
         fs::write(site.path("login"), script).unwrap();
@@ -67,6 +69,94 @@ fn no_change_of_path_login_or_order_loses_a_commit_or_leaves_a_host_behind() {
         let is_former = |pid| former.as_array().unwrap().iter().any(|host| host["pid"] == pid);
         assert!(!site.alive().into_iter().any(|(pid, _)| is_former(pid)), "a former host is left");
     }
+}
+
+#[test]
+fn a_renamed_folder_resumes_whatever_has_become_of_one_copy_of_its_list_of_machines() {
+    if !has_root() {
+        return;
+    }
+    for damage in ["printf x 1<>machines.json", "sed -i s/first/firsu/g machines.json", "rm machines.json"] {
+        let mut site = under_way();
+        cut_power_of_launch(&mut site);
+        shell(&format!(
+            "cd {:?}; mv first second; cd second/launcher/*/commits/..; {damage}",
+            site.path("own")
+        ));
+        site.survive(3, |site| Launch { folder: "second", ..FIRST }.start(site));
+        assert!(!site.has_recomputed(), "it computes again after `{damage}`");
+    }
+}
+
+/// The hosts of a killed launcher go on pruning, while a copy of its folder waits for a slow login.
+fn resume_in_a_copy(then: &str) -> bool {
+    let mut site = under_way();
+    let former = site.roster()["hosts"].clone();
+    site.kill(0);
+    shell(&format!("cd {:?}; cp -a first second; {then}", site.path("own")));
+    fs::write(site.path("slow"), site.wiring.address(2)).unwrap();
+    site.skip_lines();
+    Launch { folder: "second", ..FIRST }.start(&mut site);
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
+    site.alive().iter().any(|(pid, _)| former.as_array().unwrap().iter().any(|host| host["pid"] == *pid))
+}
+
+#[test]
+fn a_folder_that_is_moved_to_another_disk_stops_its_former_hosts_and_resumes() {
+    assert!(!has_root() || !resume_in_a_copy("rm -r first"), "a former host is left");
+}
+
+#[test]
+fn a_copy_gets_a_checkpoint_from_its_originals_hosts_while_they_go_on() {
+    assert!(!has_root() || resume_in_a_copy("true"), "the original's hosts were stopped");
+}
+
+#[test]
+fn a_copy_that_has_asked_its_originals_machines_does_not_take_the_original_along() {
+    if !has_root() {
+        return;
+    }
+    for has_store in [true, false] {
+        let mut site = Site::new(Wiring::loopback(3));
+        let store = site.path("store");
+        let named = |name| match has_store {
+            true => format!("--store {} --run-name {name}", store.display()),
+            false => String::new(),
+        };
+        site.flags = named("a") + " --until 10us";
+        FIRST.start(&mut site);
+        assert_eq!(site.await_exit(0), Some(0));
+        shell(&format!("cd {:?}; cp -a first second", site.path("own")));
+        // As if the launcher had been killed before it had gathered anything.
+        shell(&format!("rm -rf {:?}/launcher/*/gathered", site.path("own/second")));
+        for (folder, name, until) in [("second", "b", 40_000_000), ("first", "a", 20_000_000)] {
+            site.flags = format!("{} --until {until}ps", named(name));
+            Launch { folder, ..FIRST }.start(&mut site);
+            assert_eq!(site.await_exit(0), Some(0));
+            let last = site.lines().into_iter().rfind(|(_, line)| line["type"] == "commit").unwrap().1;
+            assert_eq!(last["time_ps"], until);
+        }
+    }
+}
+
+#[test]
+fn a_launch_with_more_machines_fetches_the_checkpoint_from_disks_that_have_turned_read_only() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(7));
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    cut_power_of_launch(&mut site);
+    let old = [0, 1, 2].map(|machine| site.wiring.address(machine)).join("|");
+    let prelude = crate::launcher::own_disk(&site).replace("--bind", "--bind $options");
+    fs::remove_file(site.path("ssh")).unwrap();
+    list(&site, 0..7);
+    launch(&mut site, "7", &format!("case $machine in {old}) export options=-r;; esac; {prelude}"));
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
 }
 
 #[test]
