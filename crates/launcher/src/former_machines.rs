@@ -32,12 +32,22 @@ use crate::{console, directory};
 
 const LOGIN_PAUSE: Duration = Duration::from_secs(2);
 
+/// What the hosts of a launch have shown of where its last commit may be.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Leads {
+    /// The places that their [notes](ForwardingNote) name.
+    pub moved_to: Places,
+    /// Whether some can't start, so that a place's being listed does not bring its files into the run.
+    pub has_failing_hosts: bool,
+}
+
 /// The start of the run that asks.
 struct Start<'a> {
     out: &'a Path,
     settings: &'a Settings,
     /// The places in which it launches hosts.
     listed: &'a Places,
+    has_failing_hosts: bool,
     asker: &'a Asker,
     signals: &'a StopSignals,
 }
@@ -49,12 +59,13 @@ pub(super) fn find_checkpoint(
     (asker, config): (&Asker, &mut HostConfig),
     (out, recorder): (&Path, &mut Recorder),
     floor: Time,
-    (gathered, moved_to): (&mut Gathered, &Places),
+    (gathered, &Leads { ref moved_to, has_failing_hosts }): (&mut Gathered, &Leads),
     signals: &StopSignals,
 ) -> Result<(Recalled, Option<Lock>), Failure> {
     let slow = console::warn_if_disk_is_slow(out);
     let own = MachineList::of(&asker.fleet, config);
-    let start = Start { out, settings: &config.settings, listed: &own.places, asker, signals };
+    let start =
+        Start { out, settings: &config.settings, listed: &own.places, has_failing_hosts, asker, signals };
     let (mut former, (lock, is_alone)) =
         (read_list(&start.records(), own.launcher)?, start.lock_as_launcher());
     let mut found = gathered.inherit();
@@ -80,7 +91,8 @@ pub(super) fn find_checkpoint(
             && own.places.iter().any(|place| !place.is_among(&former.places))
             && gathered.sound_time(found.as_ref()) < floor
     });
-    let (lacks_places, mut recalled) = (lacks_places || may_outgrow, Recalled::default());
+    let (lacks_places, mut recalled) =
+        (lacks_places || may_outgrow || has_failing_hosts, Recalled::default());
     drop(slow);
     if let Some(former) = former.as_mut().filter(|_| lacks_places && is_alone) {
         recalled = former.recall(&start, (gathered, gathered.sound_time(found.as_ref())), floor);
@@ -103,7 +115,8 @@ pub fn fetch_last_checkpoint(out: &Path, settings: &Settings, signals: &StopSign
     };
     let number = StartNumber { launcher: launcher.unwrap_or_default(), number: u64::MAX };
     let asker = Asker { fleet: Fleet::local(1)?, name, number, copy_of: id.and_then(|id| id.copy_of) };
-    let start = Start { out, settings, listed: &Places::new(), asker: &asker, signals };
+    let start =
+        Start { out, settings, listed: &Places::new(), has_failing_hosts: false, asker: &asker, signals };
     let floor = last_recorded(&directory::of_launcher(out), &saved_name(&settings.job))?;
     let mut gathered = Gathered::new(out, &settings.job);
     let found = gathered.inherit();
@@ -251,7 +264,7 @@ impl MachineList {
         // as is whatever lies on a disk that could not take its note, since no host may start there.
         let stays = |route: HostId| {
             let Route { to, places } = &routes[route.index()];
-            to.is_among(start.listed) && places.is_subset(&recalled.told)
+            to.is_among(start.listed) && places.is_subset(&recalled.told) && !start.has_failing_hosts
         };
         let leaves_files = collection.has_files_on(|route| !stays(route));
         let at_hand = if leaves_files { here } else { here.max(collection.latest_on(stays)) };

@@ -70,7 +70,7 @@ use courier::Courier;
 use failures::{LeaderFailures, Refusals};
 pub use fleet::{Fleet, has_launched};
 pub use former_machines::fetch_last_checkpoint;
-use former_machines::{Recalled, find_checkpoint};
+use former_machines::{Leads, Recalled, find_checkpoint};
 use gathered::Gathered;
 pub use holdings::Holdings;
 pub use host_side::run_host;
@@ -173,8 +173,7 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
-    /// The places that a host's note has named.
-    moved_to: Places,
+    leads: Leads,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -187,27 +186,29 @@ pub fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let mut moved_to = BTreeSet::new();
+    let mut leads = Leads::default();
     loop {
-        let (known, start) = (moved_to.len(), (fleet.clone(), settings.clone(), signals.clone()));
-        let ending = launch_hosts(start, simulation, claim, display, launch, &mut moved_to);
-        if moved_to.len() == known {
+        let (known, start) = (leads.clone(), (fleet.clone(), settings.clone(), signals.clone()));
+        let ending = launch_hosts(start, simulation, claim, display, launch, &mut leads);
+        if leads == known {
             return ending;
         }
-        display.warn(
-            "the run has gone on on machines that this folder does not know of, so those are asked first",
-        );
+        display.warn(if leads.moved_to == known.moved_to {
+            "hosts that can't start may have files of the last commit, so their machines are asked for those"
+        } else {
+            "the run has gone on on machines that this folder does not know of, so those are asked first"
+        });
     }
 }
 
-/// It ends early if a host's [note](forwarding) adds to the machines that the run has `moved_to`.
+/// It ends early if what the hosts say adds to the `leads`.
 fn launch_hosts(
     (fleet, settings, signals): (Fleet, Settings, StopSignals),
     simulation: &dyn Simulation,
     claim: &Claim,
     display: &mut Display,
     launch: Instant,
-    moved_to: &mut Places,
+    leads: &mut Leads,
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
@@ -236,7 +237,7 @@ fn launch_hosts(
             copy_of: id.copy_of,
         };
         (recalled, _lock) =
-            find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, moved_to), &signals)?;
+            find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, leads), &signals)?;
         _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);
     }
     let floor = floor.max(recalled.floor);
@@ -253,6 +254,7 @@ fn launch_hosts(
         gathered,
         floor,
         first_floor: floor,
+        leads: leads.clone(),
         leftovers: Leftovers::of(config.gathered.iter().flat_map(|(found, _)| found.files.iter().copied())),
         until,
         can_be_overtaken: config.settings.can_be_overtaken(),
@@ -266,7 +268,7 @@ fn launch_hosts(
         launcher.launched = Some(LaunchedHosts::open(out, &config.hosts)?);
     }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
-    moved_to.append(&mut launcher.moved_to);
+    leads.clone_from(&launcher.leads);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
@@ -382,7 +384,7 @@ impl<'a> Launcher<'a> {
             attaching: None,
             has_more_events: false,
             is_taken_over: false,
-            moved_to: BTreeSet::new(),
+            leads: Leads::default(),
         }
     }
 
@@ -486,7 +488,7 @@ impl<'a> Launcher<'a> {
                     self.display.warn(&format!("{host}: {text}"))
                 }
                 ProcessEvent::Message(HostMessage::Moved(places)) if self.last_commit.is_none() => {
-                    self.moved_to = places;
+                    self.leads.moved_to.extend(places);
                     return Err(Error::Other("the run has gone on on other machines".into()).into());
                 }
                 ProcessEvent::Message(HostMessage::Noted) => {
@@ -523,6 +525,9 @@ impl<'a> Launcher<'a> {
                         && !self.can_be_overtaken
                     {
                         self.refuse_another_run(last_commit)?;
+                    }
+                    if let Status::Announcement(Announcement::Recomputing { .. }) = status.status {
+                        self.ask_failed_hosts_first()?;
                     }
                     self.show_status(host, status)
                 }

@@ -59,6 +59,17 @@ impl Launcher<'_> {
         StartNumber::draw(self.number.launcher, folder, later).map(|number| self.number = number)
     }
 
+    /// Ends a launch that would begin by computing its last commit again, while a host that fails may have the files of that.
+    pub(super) fn ask_failed_hosts_first(&mut self) -> Result<(), Error> {
+        let is_beginning =
+            self.recorder.is_some() && self.last_commit.is_none() && !self.preemption.wants_checkpoint();
+        if is_beginning && !self.leads.has_failing_hosts && self.listed_hosts().any(Supervisor::is_failing) {
+            self.leads.has_failing_hosts = true;
+            return Err(Error::Other("hosts that can't start may have the last commit".into()));
+        }
+        Ok(())
+    }
+
     pub(super) fn answer_to_heartbeat(&self) -> Arc<str> {
         encode(&Update::Heard(
             self.has_caught_up.then(|| self.last_commit.map_or(Time::ZERO, |_| self.floor())),

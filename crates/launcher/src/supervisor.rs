@@ -242,6 +242,11 @@ impl Supervisor {
         self.failures.as_ref()?.hopeless(worked_at)
     }
 
+    /// Whether its machine can be reached, but the host has failed there and is not yet known to be well.
+    pub fn is_failing(&self) -> bool {
+        self.command.has_ever_run && self.failures.is_some()
+    }
+
     /// Whether its command is running. That may still be logging in.
     pub fn is_running(&self) -> bool {
         self.command.process.is_some()

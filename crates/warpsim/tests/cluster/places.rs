@@ -24,7 +24,7 @@ impl Launch {
         let (own, disks, down) = (site.path("own"), site.path("disks"), site.path("down"));
         let slow = site.path("slow");
         let script = format!(
-            "grep -qsx $2 {down:?} && exit 255; grep -qsx $2 {slow:?} && sleep 3
+            "grep -qsx $2 {down:?} && exit 255; test -e {slow:?} && . {slow:?}
             disk={disks:?}/$1-$2-$3; shift 3; mkdir -p $disk
             exec unshare --mount sh -c 'mount --bind $0 {own:?}; exec \"$@\"' $disk \"$@\""
         );
@@ -89,12 +89,14 @@ fn a_renamed_folder_resumes_whatever_has_become_of_one_copy_of_its_list_of_machi
 }
 
 /// The hosts of a killed launcher go on pruning, while a copy of its folder waits for a slow login.
-fn resume_in_a_copy(then: &str) -> bool {
+fn resume_in_a_copy(then: &str, after_wait: &str) -> bool {
     let mut site = under_way();
     let former = site.roster()["hosts"].clone();
     site.kill(0);
     shell(&format!("cd {:?}; cp -a first second; {then}", site.path("own")));
-    fs::write(site.path("slow"), site.wiring.address(2)).unwrap();
+    let slow =
+        format!("case \"$2 $*\" in '{} '*name-build) sleep 3; {after_wait};; esac", site.wiring.address(2));
+    fs::write(site.path("slow"), slow).unwrap();
     site.skip_lines();
     Launch { folder: "second", ..FIRST }.start(&mut site);
     site.await_commit();
@@ -104,12 +106,12 @@ fn resume_in_a_copy(then: &str) -> bool {
 
 #[test]
 fn a_folder_that_is_moved_to_another_disk_stops_its_former_hosts_and_resumes() {
-    assert!(!has_root() || !resume_in_a_copy("rm -r first"), "a former host is left");
+    assert!(!has_root() || !resume_in_a_copy("rm -r first", "true"), "a former host is left");
 }
 
 #[test]
 fn a_copy_gets_a_checkpoint_from_its_originals_hosts_while_they_go_on() {
-    assert!(!has_root() || resume_in_a_copy("true"), "the original's hosts were stopped");
+    assert!(!has_root() || resume_in_a_copy("true", "exit 255"), "the original's hosts were stopped");
 }
 
 #[test]
@@ -140,11 +142,8 @@ fn a_copy_that_has_asked_its_originals_machines_does_not_take_the_original_along
     }
 }
 
-#[test]
-fn a_launch_with_more_machines_fetches_the_checkpoint_from_disks_that_have_turned_read_only() {
-    if !has_root() {
-        return;
-    }
+/// The machines that are added may be `known` to the launcher, from a launch that reached none.
+fn resume_beside_read_only_disks(known: bool) {
     let mut site = Site::new(Wiring::loopback(7));
     list(&site, 0..3);
     launch_on_own_disks(&mut site);
@@ -152,11 +151,32 @@ fn a_launch_with_more_machines_fetches_the_checkpoint_from_disks_that_have_turne
     cut_power_of_launch(&mut site);
     let old = [0, 1, 2].map(|machine| site.wiring.address(machine)).join("|");
     let prelude = crate::launcher::own_disk(&site).replace("--bind", "--bind $options");
-    fs::remove_file(site.path("ssh")).unwrap();
     list(&site, 0..7);
+    if known {
+        let tried = site.path("tried");
+        fs::write(site.path("ssh"), format!("touch {tried:?}; exit 255")).unwrap();
+        launch(&mut site, "7", "");
+        site.wait_until("it logs in", |_| tried.exists().then_some(()));
+        cut_power_of_launch(&mut site);
+    }
+    fs::remove_file(site.path("ssh")).unwrap();
     launch(&mut site, "7", &format!("case $machine in {old}) export options=-r;; esac; {prelude}"));
     site.await_commit();
     assert!(!site.has_recomputed(), "it computes again");
+}
+
+#[test]
+fn a_launch_with_more_machines_fetches_the_checkpoint_from_disks_that_have_turned_read_only() {
+    if has_root() {
+        resume_beside_read_only_disks(false);
+    }
+}
+
+#[test]
+fn machines_whose_hosts_cannot_start_are_asked_before_anything_is_computed_again() {
+    if has_root() {
+        resume_beside_read_only_disks(true);
+    }
 }
 
 #[test]
