@@ -39,6 +39,8 @@ pub(super) struct Leads {
     pub moved_to: Places,
     /// Whether some can't start, so that a place's being listed does not bring its files into the run.
     pub has_failing_hosts: bool,
+    /// The machines that did not answer for a former place, and have been reached since.
+    pub came_back: BTreeSet<String>,
 }
 
 /// The start of the run that asks.
@@ -59,7 +61,7 @@ pub(super) fn find_checkpoint(
     (asker, config): (&Asker, &mut HostConfig),
     (out, recorder): (&Path, &mut Recorder),
     floor: Time,
-    (gathered, &Leads { ref moved_to, has_failing_hosts }): (&mut Gathered, &Leads),
+    (gathered, &Leads { ref moved_to, has_failing_hosts, .. }): (&mut Gathered, &Leads),
     signals: &StopSignals,
 ) -> Result<(Recalled, Option<Lock>), Failure> {
     let slow = console::warn_if_disk_is_slow(out);
@@ -230,6 +232,7 @@ impl MachineList {
         let mut dropped = self.out_of_sight(start, here >= floor);
         dropped.retain(|&place| !recalled.answered.contains(place));
         let mut dropped = Vec::from_iter(machines_of(dropped));
+        let unheard = dropped.iter().map(|&machine| machine.into()).collect();
         if here.max(recalled.whole) < floor && self.could_have_all_copies(dropped.len()) {
             let more = if dropped.len() > MACHINES_SHOWN { " and others" } else { "" };
             dropped.truncate(MACHINES_SHOWN);
@@ -239,7 +242,7 @@ impl MachineList {
                 dropped.join(", ")
             ));
         }
-        recalled
+        Recalled { has_asked: true, unheard, ..recalled }
     }
 
     /// Gathers their latest checkpoint, unless one as late is `here`, or only the places that are still listed have any.
@@ -404,6 +407,9 @@ fn renew_offers(logins: &mut Logins, collection: &mut Collection, signals: &Stop
 /// What the former machines have said.
 #[derive(Default)]
 pub(super) struct Recalled {
+    pub has_asked: bool,
+    /// The machines with a place that is out of sight, and has not answered.
+    pub unheard: BTreeSet<String>,
     /// The last commit that any has recorded.
     pub floor: Time,
     /// The latest checkpoint of which they have every file.

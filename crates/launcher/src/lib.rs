@@ -174,6 +174,10 @@ struct Launcher<'a> {
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
     leads: Leads,
+    /// The machines with a former place that has not answered.
+    unheard: BTreeSet<String>,
+    /// Whether hosts have said that they compute the last commit again.
+    is_recomputing: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -194,7 +198,7 @@ pub fn run(
             return ending;
         }
         display.warn(if leads.moved_to == known.moved_to {
-            "hosts that can't start may have files of the last commit, so their machines are asked for those"
+            "machines that have come back, or whose hosts can't start, may have the last commit, so those are asked first"
         } else {
             "the run has gone on on machines that this folder does not know of, so those are asked first"
         });
@@ -238,6 +242,10 @@ fn launch_hosts(
         };
         (recalled, _lock) =
             find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, leads), &signals)?;
+        // What the signal has cut short is not known to be lost.
+        if recalled.has_asked && signals.strongest().is_some() {
+            return Err(Preemption::new(signals).conclude(display));
+        }
         _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);
     }
     let floor = floor.max(recalled.floor);
@@ -255,6 +263,7 @@ fn launch_hosts(
         floor,
         first_floor: floor,
         leads: leads.clone(),
+        unheard: std::mem::take(&mut recalled.unheard),
         leftovers: Leftovers::of(config.gathered.iter().flat_map(|(found, _)| found.files.iter().copied())),
         until,
         can_be_overtaken: config.settings.can_be_overtaken(),
@@ -385,6 +394,8 @@ impl<'a> Launcher<'a> {
             has_more_events: false,
             is_taken_over: false,
             leads: Leads::default(),
+            unheard: BTreeSet::new(),
+            is_recomputing: false,
         }
     }
 
@@ -415,6 +426,7 @@ impl<'a> Launcher<'a> {
             self.restart_hosts(config);
             config.overwrite.note_started(self.listed_hosts().filter(|it| it.is_stable()).map(|it| it.host));
             self.check_for_failure(POLL_INTERVAL)?;
+            self.check_for_leads()?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
                 self.display.warn(&notice);
             }
@@ -527,7 +539,8 @@ impl<'a> Launcher<'a> {
                         self.refuse_another_run(last_commit)?;
                     }
                     if let Status::Announcement(Announcement::Recomputing { .. }) = status.status {
-                        self.ask_failed_hosts_first()?;
+                        self.is_recomputing = true;
+                        self.check_for_leads()?;
                     }
                     self.show_status(host, status)
                 }

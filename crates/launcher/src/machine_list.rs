@@ -201,3 +201,17 @@ impl MachineFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_cannot_be_read_is_named_and_not_taken_for_an_empty_one() {
+        let folder = tempfile::tempdir().unwrap();
+        assert!(MachineList::read(folder.path(), None, |text| panic!("{text}")).unwrap().is_none());
+        // The system refuses so long a name, without saying that it is absent.
+        let error = MachineList::read(&folder.path().join("x".repeat(300)), None, |_| ()).err().unwrap();
+        assert!(error.to_string().contains("machines"), "{error}");
+    }
+}

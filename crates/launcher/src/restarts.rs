@@ -59,15 +59,23 @@ impl Launcher<'_> {
         StartNumber::draw(self.number.launcher, folder, later).map(|number| self.number = number)
     }
 
-    /// Ends a launch that would begin by computing its last commit again, while a host that fails may have the files of that.
-    pub(super) fn ask_failed_hosts_first(&mut self) -> Result<(), Error> {
-        let is_beginning =
-            self.recorder.is_some() && self.last_commit.is_none() && !self.preemption.wants_checkpoint();
-        if is_beginning && !self.leads.has_failing_hosts && self.listed_hosts().any(Supervisor::is_failing) {
-            self.leads.has_failing_hosts = true;
-            return Err(Error::Other("hosts that can't start may have the last commit".into()));
+    /// Ends a launch that begins by computing its last commit again, once it can reach a place that may have the files of that
+    /// and has not been asked for them.
+    pub(super) fn check_for_leads(&mut self) -> Result<(), Error> {
+        let is_beginning = self.recorder.is_some() && self.last_commit.is_none();
+        if !self.is_recomputing || !is_beginning || self.preemption.signals.strongest().is_some() {
+            return Ok(());
         }
-        Ok(())
+        let mut leads = self.leads.clone();
+        leads.has_failing_hosts |= self.listed_hosts().any(Supervisor::is_failing);
+        let reached = self.listed_hosts().filter(|it| it.command.has_ever_run);
+        let machines = reached.map(|it| self.fleet.hosts[it.host].name.as_str());
+        leads.came_back.extend(machines.filter(|&it| self.unheard.contains(it)).map(String::from));
+        if leads == self.leads {
+            return Ok(());
+        }
+        self.leads = leads;
+        Err(Error::Other("machines that have not been asked may have the last commit".into()))
     }
 
     pub(super) fn answer_to_heartbeat(&self) -> Arc<str> {

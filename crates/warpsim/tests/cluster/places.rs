@@ -3,10 +3,12 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::former_machines::{assert_no_line_goes_back, cut_power_of_launch};
 use crate::launcher::{launch, launch_on_own_disks};
 use crate::membership::list;
-use crate::site::{SCENARIO, Site, WARPSIM, has_root};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 /// What a launch is given. Each machine has a disk of its own for each `login` and each `{index}`.
@@ -177,6 +179,40 @@ fn machines_whose_hosts_cannot_start_are_asked_before_anything_is_computed_again
     if has_root() {
         resume_beside_read_only_disks(true);
     }
+}
+
+#[test]
+fn a_signal_while_the_former_machines_are_asked_starts_no_host() {
+    if !has_root() {
+        return;
+    }
+    let mut site = under_way();
+    cut_power_of_launch(&mut site);
+    let (tried, earlier) = (site.path("tried"), site.lines().len());
+    fs::write(site.path("slow"), format!("case $* in *name-build) touch {tried:?}; exit 255;; esac"))
+        .unwrap();
+    Launch { machines: [3, 4, 5], ..FIRST }.start(&mut site);
+    site.wait_until("it logs in", |_| tried.exists().then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    assert_ne!(site.await_exit(0), Some(0));
+    assert_eq!(Vec::from_iter(site.lines()[earlier..].iter().map(|(_, line)| &line["type"])), ["preempted"]);
+    assert!(!site.path(&format!("disks/ssh-{}-0", site.wiring.address(3))).exists(), "a host was started");
+}
+
+/// They refuse every login until the launcher has given them up and starts its hosts.
+#[test]
+fn a_renamed_folder_asks_the_machines_that_come_back_late() {
+    if !has_root() {
+        return;
+    }
+    let mut site = under_way();
+    cut_power_of_launch(&mut site);
+    fs::rename(site.path("own/first"), site.path("own/second")).unwrap();
+    let slow = site.path("slow");
+    fs::write(&slow, format!("case $* in *name-build) exit 255;; *) : >{slow:?};; esac")).unwrap();
+    Launch { folder: "second", ..FIRST }.start(&mut site);
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
 }
 
 #[test]
