@@ -25,7 +25,7 @@ use super::protocol::HostConfig;
 
 /// Beside the launcher's records. Nothing else tells where the run has been, so it has two copies. Only their owner may read them,
 /// since `--launch` may hold a password.
-const FILES: [&str; 2] = ["machines.json", "machines-spare.json"];
+const FILES: [&str; 2] = ["machines.json", "machines.copy"];
 /// How often they are read while that fails, and the pause in between.
 const TRIES: u32 = 6;
 const PAUSE: Duration = Duration::from_secs(1);

@@ -496,7 +496,7 @@ fn no_command_is_run_from_a_record_that_another_user_could_have_written() {
         let mut site = launched_on_four_of_seven();
         cut_power_of_launch(&mut site);
         let sign = site.path("logged-in");
-        shell(&format!("{change} {:?}/launcher/*/machines*.json", site.disk(0)));
+        shell(&format!("{change} {:?}/launcher/*/machines.*", site.disk(0)));
         fs::write(site.path("ssh"), format!("touch {sign:?}")).unwrap();
         site.remove_pause_file();
         site.run(&["--workers", "2"]);
@@ -550,7 +550,7 @@ fn a_run_whose_launcher_was_killed_in_slurm_resumes_without_its_nodes() {
     let file = files.iter().find(|file| file.ends_with("machines.json")).unwrap();
     let mut record = crate::files::json_in(file).unwrap();
     record["places"].as_array_mut().unwrap().iter_mut().for_each(|place| _ = place["template"].take());
-    for copy in [file, &file.with_file_name("machines-spare.json")] {
+    for copy in [file, &file.with_file_name("machines.copy")] {
         fs::write(copy, record.to_string()).unwrap();
     }
     site.survive(1, |site| site.run(&["--workers", "2"]));
