@@ -70,7 +70,7 @@ use courier::Courier;
 use failures::{LeaderFailures, Refusals};
 pub use fleet::{Fleet, has_launched};
 pub use former_machines::fetch_last_checkpoint;
-use former_machines::{Recalled, find_checkpoint};
+use former_machines::{Leads, Recalled, find_checkpoint};
 use gathered::Gathered;
 pub use holdings::Holdings;
 pub use host_side::run_host;
@@ -173,8 +173,11 @@ struct Launcher<'a> {
     has_more_events: bool,
     /// Whether another launcher has stopped a host.
     is_taken_over: bool,
-    /// The places that a host's note has named.
-    moved_to: Places,
+    leads: Leads,
+    /// The machines with a former place that has not answered.
+    unheard: BTreeSet<String>,
+    /// Whether hosts have said that they compute the last commit again.
+    is_recomputing: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -187,27 +190,29 @@ pub fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let mut moved_to = BTreeSet::new();
+    let mut leads = Leads::default();
     loop {
-        let (known, start) = (moved_to.len(), (fleet.clone(), settings.clone(), signals.clone()));
-        let ending = launch_hosts(start, simulation, claim, display, launch, &mut moved_to);
-        if moved_to.len() == known {
+        let (known, start) = (leads.clone(), (fleet.clone(), settings.clone(), signals.clone()));
+        let ending = launch_hosts(start, simulation, claim, display, launch, &mut leads);
+        if leads == known {
             return ending;
         }
-        display.warn(
-            "the run has gone on on machines that this folder does not know of, so those are asked first",
-        );
+        display.warn(if leads.moved_to == known.moved_to {
+            "machines that have come back, or whose hosts can't start, may have the last commit, so those are asked first"
+        } else {
+            "the run has gone on on machines that this folder does not know of, so those are asked first"
+        });
     }
 }
 
-/// It ends early if a host's [note](forwarding) adds to the machines that the run has `moved_to`.
+/// It ends early if what the hosts say adds to the `leads`.
 fn launch_hosts(
     (fleet, settings, signals): (Fleet, Settings, StopSignals),
     simulation: &dyn Simulation,
     claim: &Claim,
     display: &mut Display,
     launch: Instant,
-    moved_to: &mut Places,
+    leads: &mut Leads,
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
@@ -229,10 +234,18 @@ fn launch_hosts(
         admit_start(out, config.settings.options.until, floor)?;
         let gathered = gathered.insert(Gathered::new(out, &config.settings.job));
         config.number = StartNumber::draw(id.run, &recorder.folder, 0)?;
-        let asker =
-            Asker { fleet: fleet.clone(), name: saved_name(&config.settings.job), number: config.number };
+        let asker = Asker {
+            fleet: fleet.clone(),
+            name: saved_name(&config.settings.job),
+            number: config.number,
+            copy_of: id.copy_of,
+        };
         (recalled, _lock) =
-            find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, moved_to), &signals)?;
+            find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, leads), &signals)?;
+        // What the signal has cut short is not known to be lost.
+        if recalled.has_asked && signals.strongest().is_some() {
+            return Err(Preemption::new(signals).conclude(display));
+        }
         _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);
     }
     let floor = floor.max(recalled.floor);
@@ -249,6 +262,8 @@ fn launch_hosts(
         gathered,
         floor,
         first_floor: floor,
+        leads: leads.clone(),
+        unheard: std::mem::take(&mut recalled.unheard),
         leftovers: Leftovers::of(config.gathered.iter().flat_map(|(found, _)| found.files.iter().copied())),
         until,
         can_be_overtaken: config.settings.can_be_overtaken(),
@@ -262,7 +277,7 @@ fn launch_hosts(
         launcher.launched = Some(LaunchedHosts::open(out, &config.hosts)?);
     }
     let ending = launcher.run_to_end(&mut config, simulation, launch);
-    moved_to.append(&mut launcher.moved_to);
+    leads.clone_from(&launcher.leads);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
@@ -378,7 +393,9 @@ impl<'a> Launcher<'a> {
             attaching: None,
             has_more_events: false,
             is_taken_over: false,
-            moved_to: BTreeSet::new(),
+            leads: Leads::default(),
+            unheard: BTreeSet::new(),
+            is_recomputing: false,
         }
     }
 
@@ -409,6 +426,7 @@ impl<'a> Launcher<'a> {
             self.restart_hosts(config);
             config.overwrite.note_started(self.listed_hosts().filter(|it| it.is_stable()).map(|it| it.host));
             self.check_for_failure(POLL_INTERVAL)?;
+            self.check_for_leads()?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
                 self.display.warn(&notice);
             }
@@ -482,7 +500,7 @@ impl<'a> Launcher<'a> {
                     self.display.warn(&format!("{host}: {text}"))
                 }
                 ProcessEvent::Message(HostMessage::Moved(places)) if self.last_commit.is_none() => {
-                    self.moved_to = places;
+                    self.leads.moved_to.extend(places);
                     return Err(Error::Other("the run has gone on on other machines".into()).into());
                 }
                 ProcessEvent::Message(HostMessage::Noted) => {
@@ -519,6 +537,10 @@ impl<'a> Launcher<'a> {
                         && !self.can_be_overtaken
                     {
                         self.refuse_another_run(last_commit)?;
+                    }
+                    if let Status::Announcement(Announcement::Recomputing { .. }) = status.status {
+                        self.is_recomputing = true;
+                        self.check_for_leads()?;
                     }
                     self.show_status(host, status)
                 }

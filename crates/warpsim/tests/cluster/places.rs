@@ -3,10 +3,12 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::former_machines::{assert_no_line_goes_back, cut_power_of_launch};
 use crate::launcher::{launch, launch_on_own_disks};
 use crate::membership::list;
-use crate::site::{SCENARIO, Site, WARPSIM, has_root};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 /// What a launch is given. Each machine has a disk of its own for each `login` and each `{index}`.
@@ -22,8 +24,10 @@ const FIRST: Launch = Launch { folder: "first", login: "ssh", machines: [0, 1, 2
 impl Launch {
     fn start(self, site: &mut Site) {
         let (own, disks, down) = (site.path("own"), site.path("disks"), site.path("down"));
+        let slow = site.path("slow");
         let script = format!(
-            "grep -qsx $2 {down:?} && exit 255; disk={disks:?}/$1-$2-$3; shift 3; mkdir -p $disk
+            "grep -qsx $2 {down:?} && exit 255; test -e {slow:?} && . {slow:?}
+            disk={disks:?}/$1-$2-$3; shift 3; mkdir -p $disk
             exec unshare --mount sh -c 'mount --bind $0 {own:?}; exec \"$@\"' $disk \"$@\""
         );
         fs::write(site.path("login"), script).unwrap();
@@ -67,6 +71,148 @@ fn no_change_of_path_login_or_order_loses_a_commit_or_leaves_a_host_behind() {
         let is_former = |pid| former.as_array().unwrap().iter().any(|host| host["pid"] == pid);
         assert!(!site.alive().into_iter().any(|(pid, _)| is_former(pid)), "a former host is left");
     }
+}
+
+#[test]
+fn a_renamed_folder_resumes_whatever_has_become_of_one_copy_of_its_list_of_machines() {
+    if !has_root() {
+        return;
+    }
+    for damage in ["printf x 1<>machines.json", "sed -i s/first/firsu/g machines.json", "rm machines.json"] {
+        let mut site = under_way();
+        cut_power_of_launch(&mut site);
+        shell(&format!(
+            "cd {:?}; mv first second; cd second/launcher/*/commits/..; {damage}",
+            site.path("own")
+        ));
+        site.survive(3, |site| Launch { folder: "second", ..FIRST }.start(site));
+        assert!(!site.has_recomputed(), "it computes again after `{damage}`");
+    }
+}
+
+/// The hosts of a killed launcher go on pruning, while a copy of its folder waits for a slow login.
+fn resume_in_a_copy(then: &str, after_wait: &str) -> bool {
+    let mut site = under_way();
+    let former = site.roster()["hosts"].clone();
+    site.kill(0);
+    shell(&format!("cd {:?}; cp -a first second; {then}", site.path("own")));
+    let slow =
+        format!("case \"$2 $*\" in '{} '*name-build) sleep 3; {after_wait};; esac", site.wiring.address(2));
+    fs::write(site.path("slow"), slow).unwrap();
+    site.skip_lines();
+    Launch { folder: "second", ..FIRST }.start(&mut site);
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
+    site.alive().iter().any(|(pid, _)| former.as_array().unwrap().iter().any(|host| host["pid"] == *pid))
+}
+
+#[test]
+fn a_folder_that_is_moved_to_another_disk_stops_its_former_hosts_and_resumes() {
+    assert!(!has_root() || !resume_in_a_copy("rm -r first", "true"), "a former host is left");
+}
+
+#[test]
+fn a_copy_gets_a_checkpoint_from_its_originals_hosts_while_they_go_on() {
+    assert!(!has_root() || resume_in_a_copy("true", "exit 255"), "the original's hosts were stopped");
+}
+
+#[test]
+fn a_copy_that_has_asked_its_originals_machines_does_not_take_the_original_along() {
+    if !has_root() {
+        return;
+    }
+    for has_store in [true, false] {
+        let mut site = Site::new(Wiring::loopback(3));
+        let store = site.path("store");
+        let named = |name| match has_store {
+            true => format!("--store {} --run-name {name}", store.display()),
+            false => String::new(),
+        };
+        site.flags = named("a") + " --until 10us";
+        FIRST.start(&mut site);
+        assert_eq!(site.await_exit(0), Some(0));
+        shell(&format!("cd {:?}; cp -a first second", site.path("own")));
+        // As if the launcher had been killed before it had gathered anything.
+        shell(&format!("rm -rf {:?}/launcher/*/gathered", site.path("own/second")));
+        for (folder, name, until) in [("second", "b", 40_000_000), ("first", "a", 20_000_000)] {
+            site.flags = format!("{} --until {until}ps", named(name));
+            Launch { folder, ..FIRST }.start(&mut site);
+            assert_eq!(site.await_exit(0), Some(0));
+            let last = site.lines().into_iter().rfind(|(_, line)| line["type"] == "commit").unwrap().1;
+            assert_eq!(last["time_ps"], until);
+        }
+    }
+}
+
+/// The machines that are added may be `known` to the launcher, from a launch that reached none.
+fn resume_beside_read_only_disks(known: bool) {
+    let mut site = Site::new(Wiring::loopback(7));
+    list(&site, 0..3);
+    launch_on_own_disks(&mut site);
+    site.await_commit();
+    cut_power_of_launch(&mut site);
+    let old = [0, 1, 2].map(|machine| site.wiring.address(machine)).join("|");
+    let prelude = crate::launcher::own_disk(&site).replace("--bind", "--bind $options");
+    list(&site, 0..7);
+    if known {
+        let tried = site.path("tried");
+        fs::write(site.path("ssh"), format!("touch {tried:?}; exit 255")).unwrap();
+        launch(&mut site, "7", "");
+        site.wait_until("it logs in", |_| tried.exists().then_some(()));
+        cut_power_of_launch(&mut site);
+    }
+    fs::remove_file(site.path("ssh")).unwrap();
+    launch(&mut site, "7", &format!("case $machine in {old}) export options=-r;; esac; {prelude}"));
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
+}
+
+#[test]
+fn a_launch_with_more_machines_fetches_the_checkpoint_from_disks_that_have_turned_read_only() {
+    if has_root() {
+        resume_beside_read_only_disks(false);
+    }
+}
+
+#[test]
+fn machines_whose_hosts_cannot_start_are_asked_before_anything_is_computed_again() {
+    if has_root() {
+        resume_beside_read_only_disks(true);
+    }
+}
+
+#[test]
+fn a_signal_while_the_former_machines_are_asked_starts_no_host() {
+    if !has_root() {
+        return;
+    }
+    let mut site = under_way();
+    cut_power_of_launch(&mut site);
+    let (tried, earlier) = (site.path("tried"), site.lines().len());
+    fs::write(site.path("slow"), format!("case $* in *name-build) touch {tried:?}; exit 255;; esac"))
+        .unwrap();
+    Launch { machines: [3, 4, 5], ..FIRST }.start(&mut site);
+    site.wait_until("it logs in", |_| tried.exists().then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    assert_ne!(site.await_exit(0), Some(0));
+    assert_eq!(Vec::from_iter(site.lines()[earlier..].iter().map(|(_, line)| &line["type"])), ["preempted"]);
+    assert!(!site.path(&format!("disks/ssh-{}-0", site.wiring.address(3))).exists(), "a host was started");
+}
+
+/// They refuse every login until the launcher has given them up and starts its hosts.
+#[test]
+fn a_renamed_folder_asks_the_machines_that_come_back_late() {
+    if !has_root() {
+        return;
+    }
+    let mut site = under_way();
+    cut_power_of_launch(&mut site);
+    fs::rename(site.path("own/first"), site.path("own/second")).unwrap();
+    let slow = site.path("slow");
+    fs::write(&slow, format!("case $* in *name-build) exit 255;; *) : >{slow:?};; esac")).unwrap();
+    Launch { folder: "second", ..FIRST }.start(&mut site);
+    site.await_commit();
+    assert!(!site.has_recomputed(), "it computes again");
 }
 
 #[test]
