@@ -147,3 +147,55 @@ fn a_service_that_does_not_fit_is_refused_by_key() {
         assert_eq!(refusal.map(|invalid| invalid.key), Some(format!("traffic.0.{key}")));
     }
 }
+
+/// A memory with room for the weights of a rank that has one layer or both, and for so many caches of 110 tokens.
+fn with_room(study: &Study, layers: u64, caches: u64) -> Study {
+    study.with(&format!("host.memory = '{}B'", layers * (24 * 60 * 60 + caches * 110 * 240 + 100)))
+}
+
+#[test]
+fn an_instance_never_holds_more_caches_than_fit() {
+    for (endpoints, layers, roles) in [
+        (1, 2, "parallel.pipeline = 1"),
+        (2, 1, "parallel.pipeline = 2"),
+        (9, 2, "decode.count = 1"),
+        (10, 1, "parallel.pipeline = 2, decode.count = 2"),
+    ] {
+        // Reading weights takes most of a pass, so requests gain by sharing one.
+        let keys = format!(
+            "requests = 8, rate = 1e12, prompt = 10, output = 100, memory_bandwidth = '1Gbps', {roles}"
+        );
+        for caches in [1, 2, 3] {
+            let run = with_room(&serving(endpoints, &keys), layers, caches).check();
+            assert!(!run.warns_of("out_of_memory") && run.count("traffic/0/unanswered_requests") == 0);
+            // The last request has room only after so many others have had their 99 later tokens, one after another.
+            let earlier = (8_u64.div_ceil(caches) - 1) as f64;
+            let least = earlier * 99.0 * run.real("traffic/0/time_per_token_ps/min");
+            assert!(first_token(&run, "max") > least, "{caches} caches with {roles}");
+        }
+    }
+}
+
+#[test]
+fn ample_memory_delays_no_request() {
+    let study = serving(
+        6,
+        "requests = 8, rate = 1e6, prompt = 100, output = 10, decode.count = 2, parallel.pipeline = 2",
+    );
+    let [free, ample] = [study.run(), with_room(&study, 1, 8).run()];
+    assert_eq!(first_token(&free, "mean"), first_token(&ample, "mean"));
+}
+
+#[test]
+fn every_request_is_answered_however_tight_the_memory() {
+    for split in ["tensor = 2", "pipeline = 2", "expert = 2"] {
+        for (roles, memory) in [("batch = 3", 100), ("decode.count = 2", 100), ("prefill.count = 2", 180)] {
+            let keys = format!(
+                "requests = 60, rate = 1e6, prompt.cdf = 'x', output.cdf = 'x', experts = 2, parallel.{split}, {roles}"
+            );
+            let study = serving(6, &keys).file("1 0\n60 1\n");
+            let run = study.with(&format!("host.memory = '{}B'", (memory + 60) * 1000)).check();
+            assert_eq!(run.count("traffic/0/unanswered_requests"), 0, "{keys}");
+        }
+    }
+}

@@ -60,8 +60,8 @@ impl Inference {
             (limit("batch", given.batch, 256)?, limit("batch_tokens", given.batch_tokens, 8192)?);
         let (loads, shard) = (experts::loads(&model, grid, entry), Shard::new(&model, grid));
         let requests = requests.draw(entry)?;
-        let (memory, cached) = memory(&model, &shard, grid.degree(Pipeline), &requests, entry);
-        let limits = Limits { requests: batch, tokens, cached };
+        let (memory, room) = memory(&model, &shard, grid.degree(Pipeline), &requests, entry);
+        let limits = Limits { requests: batch, tokens };
         let mut warnings = placement::warnings(grid, ranks, entry);
         warnings.extend(memory.warning("Split it more.", entry));
         let most_tokens =
@@ -104,6 +104,7 @@ impl Inference {
             operation_time,
             byte_time,
             memory,
+            room,
             warnings,
         };
         let (estimate, pass_count) = estimate(&passes, limits, most_tokens as f64, entry);
@@ -191,7 +192,7 @@ impl ServingKeys {
     }
 }
 
-/// What the fullest rank needs to serve the longest request, and the tokens of caches that each of its batches has room for.
+/// What the fullest rank needs to serve the longest request, and the tokens of caches that it has room for.
 /// A model whose weights alone do not fit has a warning, and no such limit.
 fn memory(
     model: &Transformer,
@@ -199,7 +200,7 @@ fn memory(
     stages: u32,
     requests: &[Request],
     entry: &mut Blueprint,
-) -> (Memory, u64) {
+) -> (Memory, Option<u64>) {
     let layers = f64::from(model.layers.div_ceil(stages));
     let weights = layers * shard.weights().iter().sum::<f64>() * model.input_element.0 as f64;
     let of_a_token = layers * shard.kv_width * model.element.0 as f64;
@@ -209,10 +210,7 @@ fn memory(
         (longest as f64 * of_a_token, "for the longest request's cache"),
     ]);
     let room = entry.gpu_memory().filter(|room| room.0 as f64 > weights);
-    (
-        memory,
-        room.map_or(u64::MAX, |room| ((room.0 as f64 - weights) / of_a_token) as u64 / u64::from(stages)),
-    )
+    (memory, room.map(|room| ((room.0 as f64 - weights) / of_a_token) as u64))
 }
 
 /// It takes each prompt to have a pass of its own, and all other passes to have the batch that Little's law gives.

@@ -2,6 +2,7 @@
 //!
 //! It is a job whose [passes] are not known beforehand: a [scheduler] makes them up as [requests] come.
 
+mod caches;
 mod instances;
 mod keys;
 mod passes;
@@ -76,7 +77,8 @@ impl Pattern for Inference {
     fn on_timer(&self, server: &mut Server, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
         match Notice::from_tag(tag) {
             Some(notice) => {
-                self.scheduler(server.ranks.first.number(), &mut server.queues, host).hear(notice)
+                let rank = &mut server.ranks.first;
+                self.scheduler(rank.number(), &mut server.queues, host).hear(notice, rank.progress_mut())?
             }
             None => self.job.turn(&mut server.ranks.first, host).on_timer(tag)?,
         }

@@ -53,6 +53,8 @@ pub struct Passes {
     pub byte_time: f64,
     /// The least that an instance needs.
     pub memory: Memory,
+    /// The tokens of caches that a rank has room for, if that is limited.
+    pub room: Option<u64>,
     pub warnings: Vec<Warning>,
 }
 
@@ -72,6 +74,8 @@ pub struct Batch {
     way: Option<Way>,
     /// For its tensor group, and its expert group.
     next_tag: [u32; 2],
+    /// The requests whose caches this rank has made and that have no room yet where they go, or the other way round.
+    unsent: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Portable)]
@@ -119,6 +123,21 @@ impl Passes {
         self.model.bytes(tokens * self.shard.kv_width)
     }
 
+    /// A rank calls this when it has made its part of a cache, and when it hears that this has room. The later call gives its
+    /// receiver and its size.
+    pub fn cache_to_send(&self, rank: u32, request: u32, batch: &mut Batch) -> Option<(u32, Bytes)> {
+        let (grid, to) = (&self.instances.grid, self.instances.cache_receiver(rank, request)?);
+        if self.room.is_some() {
+            let Some(at) = batch.unsent.iter().position(|&it| it == request) else {
+                batch.unsent.push(request);
+                return None;
+            };
+            batch.unsent.swap_remove(at);
+        }
+        let layers = layers_of_stage(self.model.layers, grid.place(Pipeline, rank), grid.degree(Pipeline));
+        Some((to, self.cache(f64::from(self.requests[request as usize].prompt) * f64::from(layers))))
+    }
+
     /// The task at a batch's position, if the rank has one there.
     fn task(&self, rank: u32, number: u32, batch: &mut Batch) -> Option<Task> {
         let grid = &self.instances.grid;
@@ -145,12 +164,8 @@ impl Passes {
             batch.position = u64::MAX;
             return (stage == 0 && stages > 1).then_some(Task::Receive { tag });
         };
-        let size = self.cache(f64::from(self.requests[request as usize].prompt) * f64::from(layers));
-        Some(Task::Send {
-            to: self.instances.cache_receiver(rank, request)?,
-            size,
-            tag: CACHE_TAGS + request,
-        })
+        let (to, size) = self.cache_to_send(rank, request, batch)?;
+        Some(Task::Send { to, size, tag: CACHE_TAGS + request })
     }
 
     fn work(&self, work: Work, rank: u32, number: u32, batch: &mut Batch) -> Option<Task> {
