@@ -10,7 +10,7 @@
 | A small allreduce among 130 ranks took 8.5 times as long as among 128. | Without a power of two, `mpi` took a ring. | It folds the surplus ranks, as MPICH does. |
 | A GOAL message waited for an earlier one with another tag. | There was one queue for each source. | It passes if the oldest receive that fits it names its tag. The pairs are then those of MPI's order. |
 
-**Choices.** MPICH folds a vector of any size, which doubles a large allreduce's time. The ring stays above blocks of 32 KiB, where its steps cost less than that at 400 Gb/s.
+**Choices.** MPICH folds a vector of any size, which doubles a large allreduce's time. The ring stays for large vectors: [the threshold](folding-outlasted-its-gain.md) was at first blocks of 32 KiB.
 MPICH's default allreduce has one phase in each node and one among nodes. Seating the ranks puts the same bytes on each link, with no further algorithm.
 
 **Limit.** A receiver can't know sizes that its senders draw at random, so those are capped only where they are sent.

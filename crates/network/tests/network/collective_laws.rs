@@ -111,3 +111,18 @@ fn a_few_ranks_beyond_a_power_of_two_add_two_steps_to_a_small_allreduce() {
         }
     }
 }
+
+#[test]
+fn folding_ranks_never_makes_a_default_allreduce_much_slower_than_a_ring() {
+    for bandwidth in ["25Gbps", "100Gbps", "400Gbps"] {
+        for ranks in [3, 6, 24, 48] {
+            let study = one_switch(ranks).with(&format!("links.bandwidth = '{bandwidth}'"));
+            for block in [1, 4, 12, 32] {
+                let size = format!("{}KiB", block * ranks);
+                let [chosen, ring] = ["", ", algorithm = 'ring'"]
+                    .map(|more| micros(&collective(&study, "allreduce", &size, more).run()));
+                assert!(chosen < 1.2 * ring, "{size} among {ranks} at {bandwidth}: {chosen} for {ring}");
+            }
+        }
+    }
+}

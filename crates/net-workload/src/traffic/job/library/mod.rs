@@ -44,7 +44,9 @@ pub fn choose(collective: Collective, named: Option<Algorithm>, entry: &Blueprin
             };
         }
         LibraryKind::Axes if has_axes && collective.spread.axes.pay_for(collective.vector) => Algorithm::Axes,
-        LibraryKind::Axes | LibraryKind::Mpi => mpi::algorithm(&collective),
+        LibraryKind::Axes | LibraryKind::Mpi => {
+            mpi::algorithm(&collective, entry.bandwidth_of(entry.members.at(0)))
+        }
     };
     Collective { algorithm: named.unwrap_or(algorithm), ..collective }
 }
