@@ -131,3 +131,11 @@ fn the_keys_of_a_gpu_that_no_entry_reads_are_reported() {
         assert_eq!(study.ignored, expected, "{entry}");
     }
 }
+
+#[test]
+fn a_presets_batch_grows_to_suit_dualpipe_where_only_that_fits() {
+    for (gpus, batch) in [(4096, 15360), (8192, 16384), (15360, 15360)] {
+        let job = described(gpus, "preset = 'deepseek-v3'");
+        assert!(job.contains(&format!("batch of {batch}")) && !job.contains("out_of_memory"), "{job}");
+    }
+}

@@ -86,7 +86,9 @@ pub fn job(
     let (loads, shard) = (experts::loads(&model, &grid, entry), Shard::new(&model, &grid));
     let load = loads.iter().copied().fold(1.0, f64::max);
     let holdings = Holdings { model: &model, shard: &shard, recipe: &recipe, grid: &grid, load };
-    let stages = stages(&holdings, &mut pipeline, given.batch.is_none(), entry);
+    let larger =
+        given.batch.is_none().then(|| suited(pipeline, given.schedule.or(preset.schedule))).flatten();
+    let stages = stages(&holdings, &mut pipeline, larger, entry);
     entry.gpu_keys.extend(["memory_bandwidth", "library.overlap_cost"]);
     entry.gpu_keys.extend((recipe.attention == Attention::Fused).then_some("attention_flops"));
 
@@ -198,18 +200,29 @@ fn grid(
     model.split(&parallel, entry.members.count, entry.keys)
 }
 
-/// Interleaved stages hold the fewest activations if their number divides that of the micro-batches. A preset's batch grows
-/// to that, if the job then fits and otherwise does not.
+/// The pipeline with the next batch that suits the `wanted` schedule. Interleaved stages hold the fewest activations if their
+/// number divides that of the micro-batches, and DualPipe needs two for each stage.
+fn suited(pipeline: schedule::Pipeline, wanted: Option<Order>) -> Option<schedule::Pipeline> {
+    let schedule::Pipeline { stages, interleave, micro_batches, .. } = pipeline;
+    if interleave > 1 {
+        return Some(schedule::Pipeline {
+            micro_batches: micro_batches.next_multiple_of(stages),
+            ..pipeline
+        });
+    }
+    (wanted == Some(Order::Dualpipe) && stages % 2 == 0 && micro_batches < 2 * stages)
+        .then_some(schedule::Pipeline { order: Order::Dualpipe, micro_batches: 2 * stages, ..pipeline })
+}
+
+/// A preset's batch grows to a `larger` one, if the job then fits and otherwise does not.
 fn stages(
     holdings: &Holdings,
     pipeline: &mut schedule::Pipeline,
-    may_grow: bool,
+    larger: Option<schedule::Pipeline>,
     entry: &mut Blueprint,
 ) -> Vec<Stage> {
-    let (stages, micro_batches) = (holdings.stages(pipeline), pipeline.micro_batches);
-    let larger =
-        schedule::Pipeline { micro_batches: micro_batches.next_multiple_of(pipeline.stages), ..*pipeline };
-    if may_grow && pipeline.interleave > 1 && !stage::memory(&stages).fits(entry) {
+    let stages = holdings.stages(pipeline);
+    if let Some(larger) = larger.filter(|_| !stage::memory(&stages).fits(entry)) {
         let others = holdings.stages(&larger);
         if stage::memory(&others).fits(entry) {
             *pipeline = larger;
