@@ -26,7 +26,7 @@ The output layer's forward pass used to be computed before its stage's layers. I
 
 ## Unequal parts of expert groups
 
-The two all-to-alls need runs of equal size. They stay, and the runs of one server share the tokens that cross to it. So the fabric's bytes are exact. A token spreads only within its run, which moves as many bytes through the switch as spreading in the whole part would.
+The two all-to-alls need runs of equal size. They stay, and the runs of one server share the tokens that cross to it. So the fabric's bytes are exact. What spreads from one run to another of its server goes with the all-to-all along the rails: [at first it was left out](bugs/tokens-never-spread-between-runs.md).
 
 ## A preset's batch
 

@@ -106,3 +106,48 @@ fn a_token_crosses_once_to_each_server_however_unequal_its_groups_parts() {
     let crossing = sent.iter().filter(|[from, to, _]| from / 4 != to / 4 && from / 5 == to / 5);
     assert_near(crossing.map(|row| row[2]).sum::<u64>() as f64, (15 * 4 * ACTIVATION) as f64, 1e-3);
 }
+
+/// The bytes that an expert group moves between servers, and within them.
+fn moved(keys: &str, endpoints: &[u32]) -> [f64; 2] {
+    let ranks = endpoints.len();
+    let keys = format!(
+        "batch = {ranks}, parallel.expert = {ranks}, attention_weights = 1, endpoints.list = {endpoints:?}, {keys}"
+    );
+    let mut bytes = [0.0; 2];
+    for [from, to, size] in in_servers(&keys).check().rows("messages", ["source", "destination", "bytes"]) {
+        bytes[usize::from(from / 4 == to / 4)] += size as f64;
+    }
+    bytes
+}
+
+#[test]
+fn tokens_spread_in_their_servers_however_the_ranks_are_placed() {
+    let keys = "experts = 32, experts_per_token = 4";
+    let in_order = moved(keys, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    for endpoints in [[0, 4, 1, 5, 2, 6, 3, 7], [0, 1, 4, 5, 2, 3, 6, 7], [0, 1, 2, 4, 5, 6, 7, 3]] {
+        moved(keys, &endpoints).into_iter().zip(in_order).for_each(|(it, same)| assert_near(it, same, 1e-3));
+    }
+    // Each token goes to all six ranks, and comes to one in each of two servers without its switch.
+    for endpoints in [[0, 1, 2, 3, 4, 5], [1, 2, 3, 4, 5, 6], [3, 4, 5, 6, 2, 7]] {
+        let [_, within] = moved("experts = 6, experts_per_token = 6", &endpoints);
+        assert_near(within, (6 * 4 * 4 * ACTIVATION) as f64, 1e-3);
+    }
+}
+
+#[test]
+fn a_network_that_takes_next_to_no_time_exposes_next_to_nothing() {
+    for sharding in ["none", "optimizer", "full"] {
+        for overlap in ["[]", "['expert']", "['expert', 'data']"] {
+            for (skew, schedule) in [(0, "1f1b"), (1, "1f1b"), (1, "dualpipe")] {
+                let keys = format!(
+                    "layers = 4, batch = 24, experts = 6, parallel = {{ expert = 6, pipeline = 2 }}, vocabulary = 50_000, \
+                     sharding = '{sharding}', overlap = {overlap}, expert_skew = {skew}, schedule = '{schedule}'"
+                );
+                let run = training(&keys).with("host.flops = 1e9\ntransport = { kind = 'none', mtu = '1MiB' }\nrouter.buffer = '64MiB'\nlinks.bandwidth = '10Tbps'\noutput.sample_every = '100s'").run();
+                let [exposed, all] = ["exposed_communication_ps", "iteration_time_ps"]
+                    .map(|key| run.real(&format!("traffic/0/{key}")));
+                assert!(exposed < 1e-3 * all, "{exposed} of {all} with {keys}");
+            }
+        }
+    }
+}

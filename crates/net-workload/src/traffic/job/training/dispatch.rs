@@ -3,6 +3,7 @@
 //! A token crosses the fabric once for each other server that has any of its experts, on its own rail, and spreads inside
 //! that server. So an expert group does two all-to-alls at once: along each rail, and within each server.
 //! Where groups lie in servers in unequal parts, those are cut into equal *runs*, which share what crosses to their server.
+//! What spreads from one of those to another goes with the all-to-all along the rails.
 
 use crate::traffic::blueprint::Blueprint;
 use crate::traffic::job::layout::Layout;
@@ -16,8 +17,17 @@ pub struct Dispatch {
     /// Along a rail by server, and within servers by rank: what a message to there has of its sender's tokens.
     shares: [Vec<f64>; 2],
     pub mean_shares: [f64; 2],
-    /// By rank, if any server has several runs of a group: its server, and what a message from another has for its run.
-    crossings: Vec<(u32, f64)>,
+    /// By rank, if any server has several runs of a group.
+    parts: Vec<Part>,
+}
+
+/// The ranks of a group that are in one server.
+#[derive(Clone, Copy, Default)]
+struct Part {
+    server: u32,
+    /// The share of another server's tokens that crosses to it.
+    crossing: f64,
+    runs: f64,
 }
 
 impl Dispatch {
@@ -52,7 +62,7 @@ impl Dispatch {
             shares[1].extend(server.iter().map(of_rank));
         }
         let server_of = |rank: u32| entry.servers().server_of(entry.members.at(rank));
-        let (mut crossings, mut has_several) = (vec![(0, 0.0); grid.ranks as usize], false);
+        let (mut parts, mut has_several) = (vec![Part::default(); grid.ranks as usize], false);
         let load_of =
             |ranks: &[u32]| ranks.iter().map(|&it| loads[grid.place(Expert, it) as usize]).sum::<f64>();
         for mut group in groups().map(Vec::from_iter).filter(|_| has_scale_up) {
@@ -61,13 +71,11 @@ impl Dispatch {
                 let (load, size) = (load_of(part), part.len() as f64);
                 let crossing = chance(load / size, experts * size / f64::from(layout.ranks));
                 has_several |= part.len() > per_server as usize;
-                for run in part.chunks(per_server as usize) {
-                    let share = crossing * load_of(run) / load;
-                    run.iter().for_each(|&rank| crossings[rank as usize] = (server_of(rank), share));
-                }
+                let whole = Part { server: server_of(part[0]), crossing, runs: size / f64::from(per_server) };
+                part.iter().for_each(|&rank| parts[rank as usize] = whole);
             }
         }
-        Self { crossings: if has_several { crossings } else { Vec::new() }, ..Self::new(per_server, shares) }
+        Self { parts: if has_several { parts } else { Vec::new() }, ..Self::new(per_server, shares) }
     }
 
     /// One all-to-all of the whole group, which has a copy of a token for each of its experts.
@@ -78,25 +86,27 @@ impl Dispatch {
 
     fn new(per_server: u32, shares: [Vec<f64>; 2]) -> Self {
         let mean_shares = shares.each_ref().map(|shares| shares.iter().sum::<f64>() / shares.len() as f64);
-        Self { per_server, shares, mean_shares, crossings: Vec::new() }
+        Self { per_server, shares, mean_shares, parts: Vec::new() }
     }
 
     pub fn has_unequal_parts(&self) -> bool {
-        !self.crossings.is_empty()
+        !self.parts.is_empty()
     }
 
     /// The size of a rank's message over the mean, given the places in its all-to-all of the tokens' owner and of their experts.
     pub fn weight(&self, level: usize, grid: &Grid, rank: u32, [owner, place]: [usize; 2]) -> f64 {
-        if level == 0 && self.has_unequal_parts() {
-            let run =
-                |nth: usize| self.crossings[grid.moved(Expert, rank, nth as u32 * self.per_server) as usize];
-            if run(owner).0 != run(place).0 {
-                return run(place).1 / self.mean_shares[0];
+        let (own, run) = (grid.place(Expert, rank) as usize, self.per_server as usize);
+        let part = |place: usize| self.parts.get(grid.moved(Expert, rank, place as u32) as usize).copied();
+        let share = match (level, part(own)) {
+            (0, None) => self.shares[0][place],
+            (0, Some(_)) => {
+                let [from, to] = [owner, place].map(|nth| part(nth * run).unwrap_or_default());
+                let spreading = || self.shares[1][place * run..][..run].iter().sum();
+                (if from.server == to.server { spreading() } else { to.crossing }) / to.runs
             }
-        }
-        let own = grid.place(Expert, rank);
-        let first = if level == 0 { 0 } else { (own - own % self.per_server) as usize };
-        self.shares[level][first + place] / self.mean_shares[level]
+            (_, part) => self.shares[1][own - own % run + place] / part.map_or(1.0, |it| it.runs),
+        };
+        share / self.mean_shares[level]
     }
 }
 

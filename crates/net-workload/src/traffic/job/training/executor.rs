@@ -72,6 +72,9 @@ struct Iteration {
     open: u16,
     /// The task that has the processor. It keeps it until it has made up for what communication has cost it.
     computing: Option<u32>,
+    /// The first lane has begun a collective, and the second has yet to do what it can meanwhile. It gets to do so even if
+    /// that ends at once, or else the order of their work would turn on a picosecond.
+    gives_way: bool,
     /// Those of weights and of gradients.
     streams: [Stream; 2],
     /// How often a lane has finished with a unit's gathered weights.
@@ -227,6 +230,7 @@ impl Training {
                     if let Some(task) = self.lane_task(lane, turn, progress, pace) {
                         return Some(task);
                     }
+                    progress.current.gives_way &= lane == 0;
                 }
                 if !(0..2).all(|lane| self.has_ended(lane, turn, &progress.current)) {
                     return self.stream_task(progress, false);
@@ -297,7 +301,7 @@ impl Training {
             let Lane { position, started, .. } = progress.current.lanes[lane as usize];
             let place = self.place(pass, position)?;
             if started == PARTS {
-                if progress.current.is_busy(lane) {
+                if progress.current.is_busy(lane) || lane == 0 && progress.current.gives_way {
                     return None;
                 }
                 self.advance(lane, pass, &place, &mut progress.current);
@@ -323,6 +327,7 @@ impl Training {
                 (Some(step), part) => step.communications[part as usize - 1].map(|it| {
                     let own = &mut progress.current.lanes[lane as usize];
                     (own.kind, own.way) = (Some(it.kind), it.way);
+                    progress.current.gives_way |= lane == 0 && turn[1].is_some();
                     (id, self.collective(&it, lane, progress))
                 }),
                 (None, 1) => self.transfer(pass, &place, progress).map(|task| (id, task)),
