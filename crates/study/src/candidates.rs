@@ -25,7 +25,7 @@ pub(crate) const STACK: usize = 8 << 20;
 /// A valid combination.
 pub(crate) struct Candidate {
     pub point: Point,
-    inventory: Inventory,
+    pub inventory: Inventory,
     /// Why no real machine could run it.
     too_large: Option<String>,
 }
@@ -158,9 +158,9 @@ pub(crate) fn admit(
             .filter(|_| choice.skip_invalid)
             .map(|text| ("a job does not fit a GPU's memory".into(), text));
         let mut filters = choice.filters.iter();
-        match too_large.or_else(|| {
-            filters.find_map(|it| Some((format!("{} does not hold", it.text), it.objection(&inventory)?)))
-        }) {
+        match too_large
+            .or_else(|| filters.find_map(|it| Some((Skipped::why_by(it), it.objection(&inventory)?))))
+        {
             Some((why, reason)) => plan.skipped.push(skipped(&point.values, why, reason)),
             None => plan.points.push(point),
         }

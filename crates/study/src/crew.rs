@@ -75,7 +75,8 @@ impl<'a> Crew<'a> {
             let (cores, workers_per_run) = (flags.workers.map(usize::from), self.scheduler.workers_per_run);
             let checkpoint_every = flags.checkpoint_every.as_deref().and_then(|text| wall_time(text).ok());
             let limits = Limits { cores, memory: flags.total_memory, workers_per_run, checkpoint_every };
-            self.dealer = Some(Dealer::connect(machines, &plan.out, limits, flags.json, self.signals)?);
+            let dealer = Dealer::connect(machines, &plan.out, limits, flags.json, self.signals)?;
+            self.dealer.insert(dealer).await_a_host()?;
         }
         Ok(())
     }
@@ -130,7 +131,7 @@ impl<'a> Crew<'a> {
     }
 }
 
-fn is_open(plan: &Plan, index: usize) -> bool {
+pub(super) fn is_open(plan: &Plan, index: usize) -> bool {
     !plan.is_stored && !Status::of(&plan.path(&plan.points[index])).is_final()
 }
 

@@ -74,7 +74,8 @@ use crate::upgrade::MODELS_MAY_DIFFER;
 pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let (machines, choice) = (flags.hosts.machines()?, &flags.choice);
     let ((run_flags, may_share), plan) = (flags.run_flags()?, planning::plan(flags, models)?);
-    let sample = choice.refine.map(|_| finalists::sample(&plan, choice, models)).transpose()?;
+    let to_refine = choice.refine.filter(|_| !plan.is_stored);
+    let sample = to_refine.map(|_| finalists::sample(&plan, choice, models)).transpose()?;
     if choice.dry_run {
         let cores = machines.is_none().then(|| flags.workers.map_or_else(scheduler::cores, usize::from));
         dry_run::show(&plan, &sample.unwrap_or_default(), flags, models, cores);
@@ -86,11 +87,20 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     signals.catch_interrupt()?;
     let mut crew = Crew::new(flags, run_flags, machines, &signals);
     crew.connect(&plan)?;
+    // If the finalists are known already, it is for them that the command may be refused.
+    if to_refine.is_some()
+        && (0..plan.points.len()).all(|run| !crew::is_open(&plan, run))
+        && let Some(ranking) = Table::read(&plan).ranking
+    {
+        let finalists = Finalists::choose(&plan, &ranking, choice, models)?;
+        [&finalists.estimates, &finalists.packets].into_iter().try_for_each(|it| crew.connect(it))?;
+        plan.finalists = Some(finalists.into());
+    }
     plan.claim()?;
     candidates::describe(&plan).iter().filter(|_| !flags.json).for_each(|line| console::print(line));
 
     let mut left = crew.run(&plan, may_share.then_some(models));
-    if choice.refine.is_some() && matches!(left, Ok(0)) {
+    if to_refine.is_some() && matches!(left, Ok(0)) {
         left = refine(&mut plan, &mut crew, flags, models);
     }
     let left = match left {
@@ -111,9 +121,11 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
 fn refine(plan: &mut Plan, crew: &mut Crew, flags: &Flags, models: &[ModelKind]) -> Result<usize, Halt> {
     // The estimates can be looked at while the finalists run.
     let Some(ranking) = Table::publish(plan).map_err(Halt::Other)?.ranking else { return Ok(0) };
-    plan.finalists =
-        Some(Finalists::choose(plan, &ranking, &flags.choice, models).map_err(Halt::Other)?.into());
-    plan.publish().map_err(Halt::Other)?;
+    if plan.finalists.is_none() {
+        plan.finalists =
+            Some(Finalists::choose(plan, &ranking, &flags.choice, models).map_err(Halt::Other)?.into());
+        plan.publish().map_err(Halt::Other)?;
+    }
     let finalists = plan.finalists.as_ref().expect("they were just chosen");
     dry_run::announce(finalists, flags.json, crew.cores());
     match if finalists.overrides.is_empty() { 0 } else { crew.run(&finalists.estimates, None)? } {

@@ -16,6 +16,7 @@ use super::columns::short_keys;
 use super::designs;
 use super::point::{self, Point, RUNS};
 use crate::arguments::Fidelity;
+use crate::choice::filter::Filter;
 use crate::choice::merit::Merit;
 use crate::claim::RELEASE;
 use crate::directory::{self, JOB, SWEEP, SWEEP_TABLES};
@@ -59,6 +60,24 @@ pub(crate) struct Skipped {
     /// Many may have the same.
     pub why: String,
     pub reason: String,
+}
+
+impl Skipped {
+    /// Stored sweeps have these words.
+    const BY_A_FILTER: &str = " does not hold";
+
+    pub fn why_by(filter: &Filter) -> String {
+        filter.text.clone() + Self::BY_A_FILTER
+    }
+
+    pub fn is_by(&self, filter: &Filter) -> bool {
+        self.why == Self::why_by(filter)
+    }
+
+    /// If not, it is by `--skip-invalid`.
+    pub fn is_by_a_filter(&self) -> bool {
+        self.why.ends_with(Self::BY_A_FILTER)
+    }
 }
 
 /// The finalists' runs. The three lists are in one order.

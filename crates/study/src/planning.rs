@@ -65,20 +65,14 @@ pub(super) fn plan(flags: &Flags, models: &[ModelKind]) -> Result<Plan, Failure>
         }
     };
     // This release may refuse what another has run.
-    if let Some(sweep) = StoredSweep::find(&plan.out).filter(|_| flags.choice.filters.is_empty()) {
-        let mut stored = sweep.runs(&flags.source, models);
-        let points = combinations(&axes).into_iter().map(|values| {
-            let source = source_of(&values);
-            let folder = stored.remove(&Values::of_source(&source, models)?)?;
-            Some(Point::stored(source, &plan.keys, values, folder))
-        });
-        plan.points = Option::from_iter(points).unwrap_or_default();
-        if !plan.points.is_empty() && sweep.is_all_of(&plan) {
+    let combinations = combinations(&axes);
+    if let Some(sweep) = StoredSweep::find(&plan.out) {
+        if sweep.open(&mut plan, &combinations, source_of, flags, models).is_some() {
             return Ok(Plan { is_stored: true, ..plan });
         }
-        plan.points.clear();
+        (plan.points, plan.skipped) = Default::default();
     }
-    candidates::admit(&mut plan, &combinations(&axes), source_of, flags, models)?;
+    candidates::admit(&mut plan, &combinations, source_of, flags, models)?;
     plan.settle_folders()?;
     require_merit(&plan, models)?;
     validation::print_warnings(&plan.points);

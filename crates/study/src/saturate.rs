@@ -111,6 +111,10 @@ pub fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let limits = Limits { cores: flags.workers.map(usize::from), ..Limits::default() };
     let connect = |machines| Dealer::connect(machines, &plan.out, limits, *json, &StopSignals::default());
     let mut dealer = machines.map(connect).transpose()?;
+    // A search that has its answer may need no host.
+    if !plan.out.join(crate::study::FILE).is_present() {
+        dealer.iter().try_for_each(Dealer::await_a_host)?;
+    }
     plan.claim()?;
     let _claim = early.map_or_else(|| lock(&plan.out), Ok)?;
     // Its machines go however it ends.

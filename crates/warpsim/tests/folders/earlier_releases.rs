@@ -1,4 +1,4 @@
-//! What warpsim 0.1.0 and 0.2.0 have stored opens whole. `fixtures/stored-by-*` hold their files, and must never be renewed.
+//! What warpsim 0.1.0, 0.2.0 and 0.3.0 have stored opens whole. `fixtures/stored-by-*` hold their files, and must never be renewed.
 
 use std::collections::BTreeMap;
 
@@ -254,4 +254,53 @@ fn a_search_that_an_earlier_release_did_not_finish_stays_untouched() {
     let desk = desk_of("0.2.0");
     desk.shell("rm search/saturation.json");
     look(&desk, "saturate design.toml --messages 400", "search").ends_with(2, "another release");
+}
+
+const ESTIMATES: &str = "sweep design.toml --vary router.delay=50ns,100ns";
+const FINALISTS: &str = "sweep design.toml --vary topology.endpoints_per_router=0,2,3,9 --fidelity flow \
+    --skip-invalid --where inventory.links.endpoint<10 --refine 1 --refine-set traffic.0.messages=5";
+
+#[test]
+fn stored_estimates_and_finalists_open_with_the_figures_that_they_had() {
+    let desk = desk_of("0.3.0");
+    look(&desk, "run design.toml", "run").ends_with(0, "Another release");
+    for (command, out) in [(&*format!("{ESTIMATES} --fidelity flow"), "estimates"), (FINALISTS, "finalists")]
+    {
+        look(&desk, command, out).ends_with(0, "Another release");
+        let opened = look(&desk, &format!("{command} --json"), out).ends_with(0, "Another release");
+        let shown = crate::desk::lines_of("table", &opened.stdout)[0]["rows"].clone();
+        let stored = rows(&desk, &format!("{out}/results.csv"));
+        assert_eq!(shown.as_array().unwrap().len(), stored.len());
+        for (shown, stored) in shown.as_array().unwrap().iter().zip(stored) {
+            for (column, cell) in stored.iter().filter(|(_, cell)| !cell.is_empty()) {
+                let is_same = match &shown[column] {
+                    Value::Number(number) => cell
+                        .parse()
+                        .is_ok_and(|it: f64| (it - number.as_f64().unwrap()).abs() <= it.abs() * 1e-12),
+                    Value::String(text) => text == cell,
+                    other => other.to_string().eq_ignore_ascii_case(cell),
+                };
+                assert!(is_same, "{out}: {column} was {cell}, and is {}", shown[column]);
+            }
+        }
+    }
+}
+
+#[test]
+fn stored_estimates_and_finalists_answer_no_other_command() {
+    let desk = desk_of("0.3.0");
+    for flags in ["", "--fidelity flow --refine 1", "--fidelity flow --where inventory.links.endpoint>4"] {
+        look(&desk, &format!("{ESTIMATES} {flags}"), "estimates").ends_with(2, "");
+    }
+    for (given, other) in [
+        ("--refine 1", "--refine 2"),
+        ("--refine 1", "--refine 1 --by routers"),
+        ("--refine 1", "--refine 1 --where inventory.links.endpoint<5"),
+        ("messages=5", "messages=6"),
+        ("<10", "<20"),
+        ("3,9", "3,9,10"),
+    ] {
+        look(&desk, &FINALISTS.replace(given, other), "finalists").ends_with(2, "another release");
+    }
+    look(&desk, &FINALISTS.replace("--skip-invalid", ""), "finalists").ends_with(2, "endpoints_per_router");
 }

@@ -229,14 +229,37 @@ fn a_bug_on_a_host_is_a_row_and_status_3() {
     assert_eq!((status, &of_type(&lines, "run_ended")[0]["status"]), (Some(3), &"bug".into()));
 }
 
+/// What gives a host one.
+fn another_build() -> String {
+    let hash = env!("WARPSIM_SOURCE_HASH");
+    let other = String::from_iter(hash.chars().rev());
+    format!(
+        "LC_ALL=C sed s/{hash}/{other}/g \"$1\" > other; chmod +x other; shift; set -- \"$here/other\" \"$@\""
+    )
+}
+
+#[test]
+fn a_sweep_that_never_gets_a_host_leaves_the_table_as_it_was_however_slow_the_logins() {
+    let workdir = workdir(1);
+    let first = "--seeds 2 --fidelity flow";
+    assert_eq!(start(&workdir, "sweep", first).finish().0, Some(0));
+    let files = || ["out/sweep.json", "out/results.csv", "out/ranking.json"].map(|file| workdir.read(file));
+    let before = files();
+    for (script, flags, status) in [
+        (format!("sleep 6; {}", another_build()), "--seeds 3", 2),
+        ("exit 127".into(), "--seeds 3", 1),
+        (another_build(), "--seeds 1 --fidelity flow --refine 1", 2),
+    ] {
+        fs::write(workdir.path("before-0"), &script).unwrap();
+        assert_eq!(start(&workdir, "sweep", flags).finish().0, Some(status));
+        assert!(files() == before, "{flags}, with {script}");
+    }
+}
+
 #[test]
 fn a_sweep_says_why_it_has_no_host() {
     let workdir = workdir(1);
-    let hash = env!("WARPSIM_SOURCE_HASH");
-    let other = String::from_iter(hash.chars().rev());
-    let rebuild = format!(
-        "LC_ALL=C sed s/{hash}/{other}/g \"$1\" > other; chmod +x other; shift; set -- \"$here/other\" \"$@\""
-    );
+    let rebuild = another_build();
     let cases =
         [("echo No route to host >&2; exit 255", 1, "No route to host"), (&*rebuild, 2, "another build")];
     for (script, status, words) in cases {

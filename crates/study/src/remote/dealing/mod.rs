@@ -161,6 +161,18 @@ impl Dealer {
         dealer.require_build().map(|()| dealer)
     }
 
+    /// Until a host has answered, the command may yet prove a mistake, and must write nothing. It fails if none will.
+    pub fn await_a_host(&self) -> Result<(), Failure> {
+        let has_host = |board: &Board| {
+            board.settings.is_listening || board.members.iter().any(|it| it.has_ever_answered)
+        };
+        while !has_host(&self.board()) && self.signals.strongest().is_none() {
+            self.require_hosts()?;
+            thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
     fn require_build(&self) -> Result<(), Failure> {
         let Board { members, settings, .. } = &*self.board();
         match !settings.is_listening && members.iter().all(|member| member.has_another_build) {
