@@ -13,7 +13,7 @@ use warpsim_cluster::{Folder, Settings};
 use warpsim_files::{self as fs, Look};
 use warpsim_recovery::HostId;
 use warpsim_run_folder::{
-    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_and_locks, remove_files_of_run, report_page,
+    LOCK, Lock, Publication, RECEIPTS, is_warpsims, remove_files_of_run, remove_refused_run, report_page,
     set_aside,
 };
 use warpsim_runtime::Job;
@@ -152,7 +152,7 @@ pub fn withdraw(out: &Path, job: &Job) -> Result<(), Failure> {
         let out = &hold(out)?;
         let locks = Locks::take(out)?;
         if locks.require_ended(out).map(|()| is_due(out))? {
-            remove_files_and_locks(out);
+            remove_refused_run(out);
         }
     }
     Ok(())

@@ -45,7 +45,7 @@ pub use receipts::{
 };
 pub use remade::{is_remade_past, note_removal, note_unmarked_removal};
 pub use removal::{
-    remove_all_but_checkpoints, remove_drafts, remove_files_and_locks, remove_files_of_run, remove_run,
+    remove_all_but_checkpoints, remove_drafts, remove_files_of_run, remove_refused_run, remove_run,
     revoke_drafts,
 };
 pub use turn::withdraw_partial_result_before;

@@ -52,8 +52,12 @@ pub(crate) fn receipts_in(out: &Path) -> io::Result<Vec<PathBuf>> {
 ///
 /// The verdict goes first and the job last, so a crash leaves an unfinished run, which can be removed again.
 pub fn remove_files_of_run(out: &Path) -> io::Result<()> {
+    remove_files_with(out, outputs_of_run())
+}
+
+fn remove_files_with(out: &Path, outputs: Vec<&str>) -> io::Result<()> {
     fence()?;
-    for name in outputs_of_run() {
+    for name in outputs {
         withdraw_output(out, name)?;
     }
     match report_page::withdraw(out) {
@@ -68,16 +72,23 @@ pub fn remove_files_of_run(out: &Path) -> io::Result<()> {
     fs::remove_file(out.join(JOB))
 }
 
-/// Likewise, with its locks.
-pub fn remove_files_and_locks(out: &Path) {
-    if remove_files_of_run(out).is_ok() || fence().is_ok() {
-        remove_where(out, |name| LOCKS.contains(&Lock::name_of(name)));
+/// Likewise, with its lock, for a run that was refused before it began. An empty folder is not its output.
+pub fn remove_refused_run(out: &Path) {
+    let is_empty =
+        |name: &str| fs::read_dir(out.join(name)).is_ok_and(|mut entries| entries.next().is_none());
+    let outputs = outputs_of_run().into_iter().filter(|name| !is_empty(name)).collect();
+    remove_with_locks(out, outputs, &[LOCK]);
+}
+
+fn remove_with_locks(out: &Path, outputs: Vec<&str>, locks: &[&str]) {
+    if remove_files_with(out, outputs).is_ok() || fence().is_ok() {
+        remove_where(out, |name| locks.contains(&Lock::name_of(name)));
     }
 }
 
 /// Likewise for one of a sweep's runs, whose folder goes too if that leaves it empty.
 pub fn remove_run(out: &Path) {
-    remove_files_and_locks(out);
+    remove_with_locks(out, outputs_of_run(), LOCKS);
     _ = fs::remove_dir(out);
 }
 

@@ -109,6 +109,13 @@ fn a_refused_command_changes_no_byte_in_a_folder_of_the_users() {
 }
 
 #[test]
+fn a_refused_run_leaves_what_only_has_the_name_of_a_sweeps_lock_or_an_output() {
+    let preparation =
+        "mkdir -p top/work/out/tables; for name in .table .claim; do echo mine > top/work/out/$name; done";
+    assert_these_refusals_change_nothing(preparation, &MISTAKES[..2]);
+}
+
+#[test]
 fn a_refused_command_changes_no_byte_of_a_finished_run() {
     assert_refusals_change_nothing("$w run job.toml --workers 1 OUT; $w report top/work/out");
 }
