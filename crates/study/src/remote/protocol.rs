@@ -219,6 +219,8 @@ pub(super) struct Hello {
     pub folders: Vec<RunName>,
     /// Those of them that it has gone on with, finished or stopped by itself.
     pub under_way: Vec<(RunName, Resources)>,
+    /// Those whose processes are running.
+    pub computing: Vec<RunName>,
     /// The copies on its shelf.
     pub copies: Vec<(RunName, Time)>,
     /// Whether it has come only to hand its work over.

@@ -1,6 +1,7 @@
 //! Sweeps that machines join by themselves.
 
 use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -434,4 +435,32 @@ fn the_secret_of_a_run_does_not_open_its_owners_sweeps() {
     assert_eq!(guest.status.code(), Some(2), "it was let in");
     let _own = Session::start(at_home(&join));
     assert_eq!(sweep.finish().0, Some(0));
+}
+
+#[test]
+fn a_run_that_goes_on_does_not_fail_however_often_its_machines_link_breaks() {
+    let workdir = workdir(0);
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1 --checkpoint-every 1h");
+    let (proxy, (sender, links)) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+    let _machine = join(&workdir, &proxy.local_addr().unwrap().to_string(), "a");
+    std::thread::spawn(move || {
+        for near in proxy.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&address) else { return };
+            for ends in [[&near, &far], [&far, &near]] {
+                let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                std::thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            }
+            _ = sender.send(near);
+        }
+    });
+    await_running(&mut sweep, 1);
+    for _ in 0..12 {
+        links.try_iter().for_each(|link| _ = link.shutdown(Shutdown::Both));
+        let line = sweep.wait_for(|line| line["type"] == "run_started" || line["type"] == "run_ended");
+        assert_eq!(line["type"], "run_started", "{line}");
+    }
+    workdir.release();
+    assert_eq!(sweep.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 1");
 }

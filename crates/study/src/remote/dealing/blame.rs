@@ -67,13 +67,26 @@ impl Board {
     }
 
     /// For a run whose last attempt was lost with its machine.
-    pub fn judge_loss(&mut self, run: &RunName) -> Setback {
+    pub fn note_loss(&mut self, run: &RunName, host: usize) {
         let losses = self.losses.entry(run.clone()).or_default();
         if losses.count == 0 {
             losses.since = self.now;
         }
         losses.count += 1;
-        match losses.count {
+        losses.away.insert(host);
+    }
+
+    /// A machine that calls again was not lost for the runs that it is still `computing`. For one that it has finished the
+    /// loss counts, or a link that can't carry its files would be tried for ever.
+    pub fn note_return(&mut self, host: usize, computing: &[RunName]) {
+        for (run, losses) in &mut self.losses {
+            losses.count -= u32::from(losses.away.remove(&host) && computing.contains(run));
+        }
+    }
+
+    /// What becomes of a run after such a loss.
+    pub fn judge_loss(&self, run: &RunName) -> Setback {
+        match self.losses.get(run).map_or(0, |losses| losses.count) {
             count if count >= LOSSES[1] => Setback::Failed(format!(
                 "its machine was lost {count} times in a row before the run got any further; it may need more memory than they have"
             )),

@@ -113,6 +113,7 @@ impl Board {
     /// Takes a machine on. Of what it has, the study no longer needs the runs that are `over`.
     pub fn greet(&mut self, host: usize, mut link: Link, hello: Hello, over: &HashSet<RunName>) {
         self.lose(host, "has called again");
+        self.note_return(host, &hello.computing);
         link.folders = hello.folders.into_iter().collect();
         self.found.extend(link.folders.iter().cloned());
         self.ever_found.extend(link.folders.iter().cloned());
@@ -327,8 +328,12 @@ impl Board {
             self.members[host].note_success();
         }
         if has_succeeded || task.attempts.is_empty() {
+            let is_lost = matches!(ending, Ending::Lost);
             task.ending = Some((host, ending));
             task.starter.unpark();
+            if is_lost {
+                self.note_loss(run, host);
+            }
             self.abandon(run, |_| true);
         } else if matches!(ending, Ending::Failed(_)) {
             self.members[host].note_failure(self.now, true);

@@ -79,6 +79,8 @@ pub(super) struct Losses {
     /// How many machines it has lost since, and when the first.
     pub count: u32,
     pub since: Duration,
+    /// Those of them that have not called since. It may be that only their links broke.
+    pub away: BTreeSet<usize>,
 }
 
 /// How far the copying of its checkpoints has got.

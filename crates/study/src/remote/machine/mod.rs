@@ -252,7 +252,9 @@ impl Machine {
             let finished = || is_to_send().then_some(Resources { cores: 1, memory: Bytes(1) });
             Some((run.clone(), self.errands.get(run).and_then(Errand::resources).or_else(finished)?))
         });
+        let computing = self.errands.iter().filter(|(_, errand)| errand.resources().is_some());
         Hello {
+            computing: computing.map(|(run, _)| run.clone()).collect(),
             id: self.id,
             name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             resources: self.resources,
