@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 import pandas
@@ -62,3 +63,21 @@ def test_tables_that_came_back_with_a_partial_result_are_refused():
     Path("run/partial.json").write_text("{}")
     with pytest.raises(warpsim.BadInput, match="partial.json"):
         _ = warpsim.Run("run").links
+
+
+@needs_root
+@pytest.mark.parametrize(("working_mode", "runs_mode"), [(0o700, 0o755), (0o755, 0o711)])
+def test_a_run_is_read_from_a_closed_folder_and_without_being_listed(working_mode, runs_mode):
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.copytree("run", folder, dirs_exist_ok=True)
+        for path in Path(folder), *Path(folder).rglob("*"):
+            path.chmod(runs_mode if path.is_dir() else 0o644)
+        Path().chmod(working_mode)
+        # This imports what reads a table, which may be closed to others.
+        _ = warpsim.Run(folder).links
+        os.seteuid(COLLEAGUE)
+        try:
+            run = warpsim.Run(folder)
+            assert run.result == {"of": "run"} and list(run.links["of"]) == ["run"]
+        finally:
+            os.seteuid(0)

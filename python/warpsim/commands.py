@@ -14,7 +14,7 @@ from typing import Any, BinaryIO
 import pandas
 
 from .errors import BadInput, Error, ImpossibleState
-from .files import names_in, open_in
+from .files import is_in, open_in
 from .program import execute, locate
 from .runs import Run, UnmetExpectation, read_json
 from .scenario import Scenario, StrPath, to_toml
@@ -249,7 +249,7 @@ def _warn_if_past(run: Run, options: Sequence[str]) -> None:
     for option in options:
         plain = re.sub(r"[\s_]", "", re.sub("[µμ]", "u", option))
         found = re.fullmatch(r"--until=([\d.]+(?:[eE][-+]?\d+)?)([pnum]?)s", plain)
-        if found and {"result.json", "partial.json"} & set(names_in(run.folder)):
+        if found and (is_in(run.folder, "result.json") or is_in(run.folder, "partial.json")):
             until = Decimal(found[1]) * 1000 ** ["p", "n", "u", "m", ""].index(found[2])
             result = run.result
             if result.get("until_ps", result["end_time_ps"] + 1) > until:

@@ -33,7 +33,7 @@ def reach(folder: Path, part: str = "") -> Iterator[Path]:
             opened.callback(os.close, found)
             return found, os.fstat(found)
 
-        (here, status), to_come, guides = step(None, "."), list(folder.parts), list[int]()
+        (here, status), to_come, guides = step(None, folder.anchor or "."), list(folder.parts), list[int]()
         while to_come:
             found, its = step(here, to_come.pop(0))
             if not stat.S_ISLNK(its.st_mode):
@@ -68,6 +68,18 @@ def open_in(folder: Path, part: str) -> BinaryIO:
             return file.open("rb")
         except OSError as error:
             raise OSError(error.errno, error.strerror, str(folder / part)) from None
+
+
+def is_in(folder: Path, part: str) -> bool:
+    """Whether a name is taken, by anything. The folder need not be one that can be listed."""
+    try:
+        with reach(folder, os.path.dirname(part)) as above:
+            os.lstat(above / os.path.basename(part))
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, str(folder / part)) from None
+    return True
 
 
 def names_in(folder: Path, part: str = "") -> list[str]:

@@ -7,7 +7,7 @@ from typing import Any
 import pandas
 
 from .errors import BadInput, Error
-from .files import names_in, open_in, real_path
+from .files import is_in, names_in, open_in, real_path
 from .scenario import StrPath
 
 
@@ -20,7 +20,7 @@ class Run:
     @property
     def result(self) -> dict[str, Any]:
         """result.json, or partial.json if the run has stopped at `until`."""
-        names = names_in(self.folder)
+        names = [name for name in ("result.json", "partial.json", "estimate.json") if is_in(self.folder, name)]
         if "estimate.json" in names and "result.json" not in names:
             raise Error(f"{self.folder} has a flow estimate, and no result; read its `estimate`")
         is_partial = "partial.json" in names and "result.json" not in names
@@ -44,12 +44,12 @@ class Run:
     def __getattr__(self, name: str) -> pandas.DataFrame:
         if name.startswith("_"):
             raise AttributeError(name)
-        if name not in self.tables:
+        if not is_in(self.folder, f"tables/{name}.parquet"):
             raise AttributeError(
                 f"the run has no table {name}, only {self.tables}; output.records adds others"
             )
         # A result takes the place of partial.json, which only comes back with a backup, and with its tables.
-        if {"result.json", "partial.json"} <= set(names_in(self.folder)):
+        if is_in(self.folder, "result.json") and is_in(self.folder, "partial.json"):
             raise BadInput(
                 f"{self.folder} has a partial.json beside its result, so its tables may be of that earlier result. "
                 "Remove partial.json, and give the run's command with --sequential to make them again"
