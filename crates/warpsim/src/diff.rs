@@ -58,9 +58,10 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
     let mut records = [read(old)?, read(new)?];
     let mut notes = reconcile(records.each_mut().map(|record| &mut record.result));
     let are_estimates = records.each_ref().map(|record| record.result["fidelity"] == "flow");
-    let keys = differences(
-        records.each_ref().map(|record| json!(record.settings).as_object().cloned().unwrap_or_default()),
-    );
+    let keys =
+        differences(records.each_ref().map(|record| {
+            record.settings.iter().map(|(key, value)| (key.clone(), as_json(value))).collect()
+        }));
     let mut changed = differences(records.each_ref().map(|record| figures_of(&record.result)));
     for ((folder, record), is_estimate) in folders.iter().zip(&records).zip(are_estimates) {
         notes.extend(is_estimate.then(|| format!("{} is a flow estimate.", folder.display())));
@@ -91,6 +92,16 @@ pub(crate) fn command(Arguments { old, new, json }: &Arguments) -> Result<(), Fa
     let parts = [table("key", &keys, None), table("figure", &changed, Some(are_estimates)), notes.join(" ")];
     console::print(parts.join("\n\n").trim_end());
     Ok(())
+}
+
+/// JSON has no number for `inf`, so that is text.
+fn as_json(value: &toml::Value) -> Value {
+    match value {
+        toml::Value::Float(number) if !number.is_finite() => value.to_string().into(),
+        toml::Value::Array(entries) => entries.iter().map(as_json).collect(),
+        toml::Value::Table(table) => table.iter().map(|(key, value)| (key.clone(), as_json(value))).collect(),
+        _ => json!(value),
+    }
 }
 
 fn figures_of(result: &Value) -> Map<String, Value> {

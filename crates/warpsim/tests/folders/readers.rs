@@ -25,3 +25,13 @@ fn no_folder_is_made_among_the_checkpoints_of_a_run_that_is_only_read() {
         desk.shell("find out/hosts | diff before -");
     }
 }
+
+#[test]
+fn diff_shows_a_key_whose_value_is_infinite() {
+    let desk = Desk::new();
+    desk.run("--sequential --lenient --set host.flops=1e14 --out old");
+    desk.run("--sequential --lenient --set host.flops=inf --out new");
+    let answer = desk.call("diff old new --json").ends_with(0, "").stdout;
+    let keys = &crate::desk::lines_of("diff", &answer)[0]["keys"];
+    assert_eq!(keys, &serde_json::json!([{ "name": "host.flops", "old": 1e14, "new": "inf" }]));
+}
