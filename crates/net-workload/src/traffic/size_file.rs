@@ -66,8 +66,11 @@ pub struct Point {
 }
 
 pub fn parse(text: &str, counted: Counted) -> Result<Points, Flaw> {
-    let columns = [counted.column(), SHARES];
-    let mut table = Table::open(text, &columns)?;
+    // Beside `size` or `bytes`, a column of packets is another thing.
+    let mut table = Table::open(text, &[counted.column(), SHARES]).or_else(|flaw| {
+        let plain = Table::open(text, &[SIZES, SHARES]).ok();
+        plain.filter(|table| matches!(counted, Counted::In(_)) && table.heading.is_some()).ok_or(flaw)
+    })?;
     let (given, fix) = match counted {
         Counted::Unsaid => (None, UNIT),
         Counted::In(Bytes(unit)) => {

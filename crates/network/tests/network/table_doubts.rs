@@ -218,3 +218,20 @@ fn a_file_of_which_no_line_is_understood_is_no_empty_list_of_messages() {
         assert!(problem.contains(", line "), "{text}: {problem}");
     }
 }
+
+#[test]
+fn a_column_of_packets_has_the_sizes_only_if_no_other_does() {
+    let declared = "kind = 'uniform', size = { cdf = 'sizes', unit = '1B' }, messages = 50, load = 0.3";
+    let clean = messages(&distribution("1000 0\n5000 1"));
+    for text in [
+        "bytes,packets,cdf\n1000,1,0\n5000,4,1",
+        "pkts,size,cdf\n1,1000,0\n4,5000,1",
+        "packets,cdf\n1000,0\n5000,1",
+    ] {
+        assert_eq!(messages(&distribution(text).traffic(declared)), clean, "{text}");
+    }
+    assert_refused(
+        |text| distribution(text).traffic(declared),
+        &[("packets,pkts,cdf\n1,1,0\n4,4,1", 1, "both")],
+    );
+}
