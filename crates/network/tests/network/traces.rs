@@ -182,6 +182,37 @@ fn a_message_waits_only_for_an_earlier_one_that_its_receive_could_take() {
 }
 
 #[test]
+fn a_message_goes_ahead_once_another_source_has_filled_the_wildcards_in_its_way() {
+    let blocks = [
+        "send 1200000b to 1 tag 1 nic 0; send 1200b to 1 tag 2 nic 1 cpu 1",
+        "recv 1b from 0 tag 1; recv 1b from -1 tag -1; recv 1b from -1 tag -1; r: recv 1b from 0 tag 2; \
+         s: send 1b to 0 tag 9 nic 1; s requires r",
+        "c: calc 5000; a: send 1b to 1; a requires c; d: calc 4000; d requires a; b: send 1b to 1; b requires d",
+    ];
+    let answer = sent(&goal_with(&blocks, "nics = 2")).into_iter().map(|[time, ..]| time).max().unwrap();
+    assert!((9100..50_000).contains(&answer), "{answer}");
+}
+
+/// If each receive had all of them tried, this would take minutes.
+#[test]
+fn thousands_of_messages_wait_behind_a_large_one_while_wildcards_take_others() {
+    const COUNT: usize = 10_000;
+    let each = |line: &dyn Fn(usize) -> String| (1..=COUNT).map(line).collect::<Vec<_>>().join(";");
+    let small = each(&|n| format!("send 8b to 1 tag {n} nic 1 cpu 1"));
+    let others = each(&|n| format!("s{n}: send 8b to 1 tag 99999; s{n} requires c"));
+    for tag in ["99999", "-1"] {
+        let wild = each(&|_| format!("recv 8b from -1 tag {tag} cpu 1"));
+        let named = each(&|n| format!("r{n}: recv 8b from 0 tag {n}; r{n} requires b"));
+        let blocks = [
+            &*format!("send 24000000b to 1 tag 0 nic 0; {small}"),
+            &format!("b: recv 24000000b from 0 tag 0; {wild}; {named}"),
+            &format!("c: calc 500000; {others}"),
+        ];
+        assert_eq!(account(&goal_with(&blocks, "nics = 2").run())["finished"], true);
+    }
+}
+
+#[test]
 fn a_large_send_finishes_only_when_it_is_received() {
     let blocks = [
         "a: send 1200b to 1; b: send 1b to 1 tag 1; b requires a",

@@ -25,6 +25,10 @@ pub struct Matching {
     coming: Queues<Selector>,
     /// Those of them that have arrived, ahead of an earlier one.
     pub early: BTreeSet<OpId>,
+    /// The tag and the source of each envelope whose first message is early. It may be out of date until that is tried.
+    ahead: BTreeSet<(u64, u32)>,
+    /// Such envelopes, by the turn of a receive for any tag that stands between their message and its own receive.
+    blocked: BTreeMap<u32, BTreeSet<Selector>>,
     /// The receives that wait for a message.
     pub posted: Queues<Selector, Posted>,
     /// The messages that wait for a receive, under each selector that would take them.
@@ -55,17 +59,22 @@ impl Matching {
     fn offer_in_order(&mut self, send: OpId, schedule: &Schedule) -> Vec<(OpId, Posted)> {
         let mut pairs = Vec::new();
         let Some(widest) = lanes(send, schedule).last() else { return pairs };
+        let (has_wildcards, mut to_try) = (schedule.header().contents.has_wildcards, Vec::new());
         while let Some(((_, turn), next)) = oldest(&self.coming, widest)
             && self.early.contains(&next)
         {
             self.take_out(next, turn, schedule);
+            if has_wildcards {
+                to_try.extend(schedule.envelope(next));
+                let freed = self.fitting(next, schedule).and_then(|(_, turn)| self.blocked.remove(&turn));
+                to_try.extend(freed.into_iter().flatten());
+            }
             pairs.extend(self.offer(next, schedule).map(|receive| (next, receive)));
         }
-        if schedule.header().contents.has_wildcards {
-            // A receive for any tag may have stood between any message and its own.
-            let waiting =
-                if pairs.is_empty() { vec![send] } else { Vec::from_iter(self.early.iter().copied()) };
-            for envelope in waiting.into_iter().filter_map(|send| schedule.envelope(send)) {
+        if has_wildcards {
+            to_try.extend(schedule.envelope(send));
+            to_try.sort_by_key(|&envelope| oldest(&self.coming, envelope).map(|(_, first)| first));
+            for envelope in to_try {
                 pairs.extend(std::iter::from_fn(|| self.pair_ahead(envelope, schedule)));
             }
         }
@@ -73,11 +82,24 @@ impl Matching {
     }
 
     /// Pairs the first message with this envelope if it has arrived, and its receive names its tag. No message that it has
-    /// overtaken could have had that receive.
+    /// overtaken could have had that receive. Otherwise it notes when to try again.
     fn pair_ahead(&mut self, envelope: Selector, schedule: &Schedule) -> Option<(OpId, Posted)> {
-        let ((_, turn), send) =
-            oldest(&self.coming, envelope).filter(|(_, send)| self.early.contains(send))?;
-        let place = self.fitting(send, schedule).filter(|(selector, _)| selector.tag != Selector::ANY_TAG)?;
+        let first = oldest(&self.coming, envelope).filter(|(_, send)| self.early.contains(send));
+        let Some(((_, turn), send)) = first else {
+            self.ahead.remove(&(envelope.tag, envelope.source));
+            return None;
+        };
+        if schedule.header().contents.has_wildcards {
+            self.ahead.insert((envelope.tag, envelope.source));
+        }
+        let [own, of_tag, of_source, any] = envelope.widened();
+        let named = [own, of_tag].into_iter().filter_map(|selector| oldest(&self.posted, selector));
+        let (place, _) = named.min_by_key(|&((_, turn), _)| turn)?;
+        let last_before = |selector| self.posted.range((selector, 0)..(selector, place.1)).next_back();
+        if let Some(last) = [of_source, any].into_iter().filter_map(last_before).map(|(it, _)| it.1).max() {
+            self.blocked.entry(last).or_default().insert(envelope);
+            return None;
+        }
         self.take_out(send, turn, schedule);
         Some((send, self.posted.remove(&place)?))
     }
@@ -107,17 +129,18 @@ impl Matching {
         let Some(((_, turn), send)) = oldest(&self.unexpected, selector) else {
             let turn = self.turn();
             self.posted.insert((selector, turn), receive);
-            let envelopes = match selector {
+            let (tag, mut least) = match selector {
                 _ if self.early.is_empty() || selector.tag == Selector::ANY_TAG => return None,
-                Selector { source: Selector::ANY_SOURCE, tag } => self
-                    .early
-                    .iter()
-                    .filter_map(|&send| schedule.envelope(send))
-                    .filter(|it| it.tag == tag)
-                    .collect(),
-                envelope => vec![envelope],
+                Selector { source: Selector::ANY_SOURCE, tag } => (tag, 0),
+                envelope => return self.pair_ahead(envelope, schedule).map(|(send, _)| send),
             };
-            return envelopes.into_iter().find_map(|it| self.pair_ahead(it, schedule)).map(|(send, _)| send);
+            loop {
+                let &(_, source) = self.ahead.range((tag, least)..=(tag, Selector::ANY_SOURCE)).next()?;
+                if let Some((send, _)) = self.pair_ahead(Selector { source, tag }, schedule) {
+                    return Some(send);
+                }
+                least = source + 1;
+            }
         };
         selectors(send, schedule).for_each(|selector| _ = self.unexpected.remove(&(selector, turn)));
         Some(send)
