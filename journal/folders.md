@@ -6,7 +6,7 @@ the Python package had each been forgotten. [The bugs](bugs/other-users-links-an
 **The design.** `crates/files` has the calls of `std::fs`, and `crates/clippy.toml` forbids the plain ones in shipped code.
 
 - Each call walks its path with `openat(O_PATH | O_NOFOLLOW)`, and checks each step once it is open. Another user's link leads only to that user's own things.
-- A command *enters* a folder once. Beneath it no link is followed, not even the user's own, since whoever unpacks an archive owns its links. In a folder to work in, all must be the user's. In one to read, the subfolders must be its owner's.
+- A command *enters* a folder once. Beneath it no link is followed, not even the user's own, since whoever unpacks an archive owns its links. Only their own link in a path that they name leads out of it. In a folder to work in, all must be the user's. In one to read, the subfolders must be its owner's.
 - The call then goes to the C library. If another user could change any folder on the way, its path is `/proc/self/fd/N/NAME`, which leads to what was checked. Otherwise it is the path as given.
 - Inputs that a user names, and `/proc`, go through `outside`, which has the plain calls for reading only.
 

@@ -1,6 +1,6 @@
 //! The folders of runs, sweeps and stores that this process works in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::sync::{PoisonError, RwLock};
 
@@ -28,22 +28,36 @@ impl Owners {
 }
 
 static ENTERED: RwLock<BTreeMap<PathBuf, Owners>> = RwLock::new(BTreeMap::new());
+static NAMED: RwLock<BTreeSet<PathBuf>> = RwLock::new(BTreeSet::new());
 
 /// From now on, every path that begins with `folder` is opened beneath it. If it is itself beneath one whose rule is as
-/// strict, that rule stays.
+/// strict, that rule stays, unless the user has [named](note_as_named) it.
 pub fn enter(folder: &Path, owners: Owners) {
-    if folder_of(folder).is_none_or(|(_, above)| owners < above) {
-        enter_as_named(folder, owners);
-    }
-}
-
-/// Likewise for a folder that the user has named. Their own link may lead to it, even from inside another.
-pub fn enter_as_named(folder: &Path, owners: Owners) {
+    let is_named = NAMED.read().unwrap_or_else(PoisonError::into_inner).contains(folder);
     // An empty path begins every relative one.
-    if !folder.as_os_str().is_empty() {
+    if !folder.as_os_str().is_empty()
+        && (is_named || folder_of(folder).is_none_or(|(_, above)| owners < above))
+    {
         let mut entered = ENTERED.write().unwrap_or_else(PoisonError::into_inner);
         entered.entry(folder.into()).and_modify(|known| *known = owners.min(*known)).or_insert(owners);
     }
+}
+
+/// Notes that the user has named this folder. Their own links may lead to it, even from inside one that has been entered.
+pub fn note_as_named(folder: &Path) {
+    NAMED.write().unwrap_or_else(PoisonError::into_inner).insert(folder.into());
+}
+
+/// Does both.
+pub fn enter_as_named(folder: &Path, owners: Owners) {
+    note_as_named(folder);
+    enter(folder, owners);
+}
+
+/// Whether the path of a folder that the user has named begins with this one. `TMPDIR` names one too.
+pub(crate) fn is_on_a_named_way(path: &Path) -> bool {
+    let named = NAMED.read().unwrap_or_else(PoisonError::into_inner);
+    named.iter().chain([&std::env::temp_dir()]).any(|folder| folder.starts_with(path))
 }
 
 /// The nearest folder that has been entered and has this path in it, if there is one.

@@ -6,7 +6,8 @@
 //! - Another user's link leads only to that user's own folders and files.
 //! - Only plain files are opened, so no pipe is waited on.
 //! - Beneath a folder that has been [entered](enter), no link is followed at all, and [owners](Owners) are checked. Whoever
-//!   unpacks an archive owns the links that came with it.
+//!   unpacks an archive owns the links that came with it. Only a link of the user's own, in a path that they
+//!   have [named](note_as_named), leads out of it.
 //!
 //! The user's own links and root's may lead to a folder. The inputs that a user names, and the system's own files, are
 //! [`outside`] these rules.
@@ -27,7 +28,7 @@ pub use change::{
     create_dir, create_dir_all, create_private_dir, hard_link, remove_dir, remove_dir_all, remove_file,
     rename, rename_new, unnamed_file_in,
 };
-pub use entered::{Owners, enter, enter_as_named};
+pub use entered::{Owners, enter, enter_as_named, note_as_named};
 pub use look::{DirEntry, Look, canonicalize, has_lost_name, metadata, read_dir, symlink_metadata};
 pub use open::{
     append, create, create_named, create_new, create_private, lock_file, open, open_anybodys, open_dir,

@@ -93,7 +93,9 @@ pub fn create_private(path: &Path) -> io::Result<File> {
 /// Empties or makes an output that the user names. It may be a link, a pipe or a device, if it is theirs or root's.
 pub fn create_named(path: &Path) -> io::Result<File> {
     match Reached::anything(path) {
-        Ok(found) if !is_trusted(found.found.st_uid) && !found.is_open_already => refuse(path, ANOTHER_USERS),
+        Ok(found) if !(is_trusted(found.found.st_uid) || found.is_roots || found.is_open_already) => {
+            refuse(path, ANOTHER_USERS)
+        }
         Ok(found) => found.require_unguided(path).and_then(|()| File::create(found.through_proc())),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         Err(_) => {

@@ -6,10 +6,12 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use rustix::fs::{CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fstatfs, openat, readlinkat};
+use rustix::fs::{
+    CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fstatfs, openat, readlinkat, stat,
+};
 use rustix::io::Errno;
 
-use crate::entered::{Owners, folder_of};
+use crate::entered::{Owners, folder_of, is_on_a_named_way};
 use crate::refusal::{A_LINK, ANOTHER_USERS, BEHIND_A_LINK, NOT_PLAIN, is_trusted, refuse};
 
 /// The kernel's own limit on the links in one path.
@@ -27,6 +29,8 @@ pub(crate) struct Reached {
     pub found: Stat,
     /// Whether it is one of the process's own open files, such as `/dev/stdout`.
     pub is_open_already: bool,
+    /// Whether it is a device of [root's](is_roots), whoever seems to own it.
+    pub is_roots: bool,
     /// Whose the folder is that it was found in.
     owner_above: u32,
     /// The other users whose links led here.
@@ -57,6 +61,7 @@ impl Reached {
             end,
             found,
             is_open_already: false,
+            is_roots: false,
             owner_above: 0,
             guides: Vec::new(),
             is_exposed,
@@ -66,18 +71,24 @@ impl Reached {
         walk.follow(folder, if folder == path { last } else { OFlags::DIRECTORY })?;
         walk.beneath = Some((owners, walk.found.st_uid));
         let mut so_far = folder.to_owned();
-        for step in path.strip_prefix(folder).map_err(io::Error::other)? {
+        let mut steps = path.strip_prefix(folder).map_err(io::Error::other)?.iter();
+        while let Some(step) = steps.next() {
             so_far.push(step);
             // Only the opening of a folder as such has an automounter mount it.
             let next = match openat(&walk.end, step, STEP | OFlags::DIRECTORY, Mode::empty()) {
                 Err(Errno::NOTDIR) => openat(&walk.end, step, STEP, Mode::empty()),
                 next => next,
-            };
-            walk.go_to(next?)?;
-            match walk.kind() {
+            }?;
+            let found = fstat(&next)?;
+            match FileType::from_raw_mode(found.st_mode) {
+                FileType::Symlink if is_trusted(found.st_uid) && is_on_a_named_way(&so_far) => {
+                    walk.beneath = None;
+                    walk.follow(&Path::new(step).join(steps.as_path()), last)?;
+                    return walk.require_unguided(path).map(|()| walk);
+                }
                 FileType::Symlink => return refuse(&so_far, A_LINK),
                 FileType::Fifo => return refuse(&so_far, NOT_PLAIN),
-                _ => {}
+                _ => walk.arrive(next, found),
             }
             walk.require_owner(walk.found.st_uid, walk.kind() == FileType::Directory, &so_far)?;
         }
@@ -108,8 +119,10 @@ impl Reached {
                 FileType::Symlink => {
                     let target = readlinkat(&next, "", Vec::new())?;
                     to_come.extend(steps(OsStr::from_bytes(target.as_bytes()).as_ref()));
-                    self.guides.extend((!is_trusted(found.st_uid)).then_some(found.st_uid));
-                    self.is_exposed |= !is_trusted(found.st_uid);
+                    if !is_trusted(found.st_uid) && !is_roots(&found, &self.found) {
+                        self.guides.push(found.st_uid);
+                        self.is_exposed = true;
+                    }
                     links += 1;
                 }
                 kind if kind != FileType::Directory && wanted == OFlags::DIRECTORY => {
@@ -121,14 +134,10 @@ impl Reached {
         Ok(())
     }
 
-    fn go_to(&mut self, next: OwnedFd) -> io::Result<()> {
-        let found = fstat(&next)?;
-        self.arrive(next, found);
-        Ok(())
-    }
-
     fn arrive(&mut self, next: OwnedFd, found: Stat) {
         self.is_exposed |= others_can_rename_in(&found);
+        self.is_roots = FileType::from_raw_mode(found.st_mode) == FileType::CharacterDevice
+            && is_roots(&found, &self.found);
         (self.end, self.owner_above, self.found) = (next, self.found.st_uid, found);
     }
 
@@ -173,6 +182,14 @@ impl Reached {
         through_proc.extend(name);
         Place { path: if self.is_exposed { through_proc } else { path.into() }, _open: self.end }
     }
+}
+
+/// In a user namespace, root's things seem to be nobody's, as `/proc` does. But so do all other users', so only a thing in
+/// `/dev` itself, where no other user can put one, is taken for root's.
+fn is_roots(thing: &Stat, folder: &Stat) -> bool {
+    folder.st_mode & OTHERS_MAY_WRITE == 0
+        && stat("/dev").is_ok_and(|dev| (dev.st_dev, dev.st_ino) == (folder.st_dev, folder.st_ino))
+        && stat("/proc").is_ok_and(|proc| proc.st_uid == thing.st_uid)
 }
 
 /// Some kernels let a user make a hard link to a file that they can't read.

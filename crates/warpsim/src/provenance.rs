@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use miette::miette;
@@ -10,7 +11,7 @@ use warpsim_files::{self as fs, Look, Owners};
 use warpsim_run_folder::{FINAL_FILES, PARTIAL, Publication, has_receipts, require_outputs};
 use warpsim_store::{own, unless_absent};
 
-use crate::directory::{self, ESTIMATE, EXPLANATIONS, JOB, SWEEP, TABLES};
+use crate::directory::{self, ESTIMATE, EXPLANATIONS, JOB, RANKING, SWEEP, TABLES};
 use crate::failure::{Failure, While};
 use crate::{console, run_names};
 
@@ -50,6 +51,7 @@ impl Subjects {
 /// Refuses a run, or a sweep's runs, if a verdict is not the one that the run wrote, or a part of it is a link. A copy that
 /// lacks its receipts can't show whose its verdict is, and only gets a warning.
 fn require_own_figures(folder: &Path) -> Result<(), Failure> {
+    refuse_added_sweep(folder).map_err(|error| Failure::BadInput(miette!("{error}")))?;
     let manifest: Value = directory::read_json(&folder.join(SWEEP)).unwrap_or_default();
     let listed =
         ["runs", "finalists"].into_iter().flat_map(|list| directory::listed_runs(folder, &manifest[list]));
@@ -67,6 +69,18 @@ fn require_own_figures(folder: &Path) -> Result<(), Failure> {
         Err(error) => return Err(error).while_(format_args!("reading {}", folder.display())),
     }
     Ok(())
+}
+
+/// A sweep's own files choose what is drawn, so a colleague may not add them to a run or a sweep. Anybody may work in a
+/// folder of root's, so what is in it says whose it is.
+fn refuse_added_sweep(folder: &Path) -> io::Result<()> {
+    let owner_of = |path: &Path| fs::metadata(path).ok().map(|found| found.uid());
+    let owner = owner_of(folder).filter(|&owner| owner != 0);
+    let owner = owner.or_else(|| [JOB, SWEEP].iter().find_map(|name| owner_of(&folder.join(name))));
+    let files = [SWEEP, RANKING, "saturation.json"].map(|name| folder.join(name));
+    let is_added =
+        |file: &&PathBuf| owner_of(file).is_some_and(|user| !fs::is_trusted(user) && Some(user) != owner);
+    files.iter().find(is_added).map_or(Ok(()), |file| fs::refuse(file, fs::ANOTHER_USERS))
 }
 
 fn refuse_replaced(run: PathBuf) -> io::Result<PathBuf> {

@@ -216,6 +216,7 @@ impl<'a> Start<'a> {
         let Self { arguments, scenario, fleet, .. } = self;
         let (common, out, exclusive) = (&arguments.common, arguments.common.out(), self.is_exclusive());
         let starting = warn_if_disk_is_slow(&out);
+        warpsim_files::note_as_named(&out);
         let parent =
             arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
         // A what-if that has begun can do without its parent.

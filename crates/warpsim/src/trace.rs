@@ -41,7 +41,9 @@ pub(crate) fn command(Arguments { folder, out, ranks }: &Arguments) -> Result<()
         return Err(refusal(&format!("has not recorded rank {absent}"), &format!("choose among {recorded}")));
     }
     trace.ranks.retain(|rank| ranks.is_empty() || ranks.contains(rank));
-    let mut file = create(&seen_from(folder, out)).map(BufWriter::new).map_err(|error| {
+    let path = seen_from(folder, out);
+    path.parent().into_iter().for_each(fs::note_as_named);
+    let mut file = create(&path).map(BufWriter::new).map_err(|error| {
         Failure::BadInput(miette!(help = "give --out another file", "can't write {}: {error}", out.display()))
     })?;
     trace.write(&mut file).and_then(|()| file.flush()).while_(format_args!("writing {}", out.display()))?;

@@ -100,3 +100,44 @@ fn a_colleagues_page_and_explanation_are_not_in_their_owners_way() {
     desk.run("--sequential --overwrite --set seed=2 --out out");
     assert!(!desk.path("out/report.html").exists() && !desk.path("out/explanation.json").exists());
 }
+
+#[test]
+fn an_output_may_be_behind_a_link_in_the_run_that_is_read_only_if_that_is_the_users_own() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --keep-checkpoints --set traffic=[{kind='allreduce',size='1MiB',group_size=4}] --out base");
+    desk.shell("mkdir disk; ln -s ../disk base/own");
+    let what_if = |link: &str| format!("run design.toml --workers 1 --from base --out base/{link}/new/run");
+    desk.call(&what_if("own")).ends_with(0, "");
+    desk.call("trace base --out base/own/trace.json").ends_with(0, "");
+    desk.shell(&format!("TMPDIR=$PWD/base/own '{WARPSIM}' verify $PWD/base"));
+    assert!(desk.path("disk/new/run/result.json").exists() && desk.path("disk/trace.json").exists());
+    if has_root() {
+        desk.shell(
+            "mkdir theirs; ln -s ../theirs base/trap; ln -s trap base/relay; chown -h 65534 theirs base/trap",
+        );
+        for link in ["trap", "relay"] {
+            desk.call(&what_if(link)).ends_with(2, "link");
+            desk.call(&format!("trace base --out base/{link}/trace.json")).ends_with(2, "link");
+        }
+        desk.shell("rmdir theirs");
+    }
+}
+
+#[test]
+fn in_a_user_namespace_a_trace_goes_to_a_device_but_through_no_other_users_link() {
+    if !has_root() {
+        return;
+    }
+    let desk = Desk::new();
+    desk.run(&format!("{JOB} --out out"));
+    desk.shell("mkdir mine; chown -R 61001 out mine; ln -s mine trap; ln -s /dev/null null; chown -h 61002 trap null");
+    let trace = format!(
+        "setpriv --reuid 61001 --regid 61001 --clear-groups unshare -U --map-current-user '{}' trace out --out",
+        desk.another_build().display()
+    );
+    desk.shell(&format!("{trace} /dev/null; touch mine/a; chown 61001 mine/a; {trace} /dev/stdout >mine/a"));
+    assert!(desk.read("mine/a").contains("traceEvents"));
+    desk.shell(&format!(
+        "for to in trap/b null; do {trace} $to 2>&1 | tr -d '\\n' | grep -q link; done; test ! -e mine/b"
+    ));
+}

@@ -161,3 +161,20 @@ fn a_sweeps_report_draws_no_run_that_was_put_in_the_place_of_its_own() {
     desk.shell("set out/runs/*; rm -r $1; mv other $1");
     desk.call("report out").ends_with(2, "is not the run that its sweep made");
 }
+
+#[test]
+fn no_sweeps_file_that_a_colleague_has_added_is_drawn() {
+    if !has_root() {
+        return;
+    }
+    let desk = Desk::new();
+    desk.run("--sequential --out run");
+    desk.call("sweep design.toml --seeds 1 --workers 1 --out sweep").ends_with(0, "");
+    for (folder, name) in [("run", "sweep.json"), ("sweep", "ranking.json"), ("sweep", "saturation.json")] {
+        desk.shell(&format!("cp sweep/sweep.json {folder}/{name}; chown 65534 {folder}/{name}"));
+        desk.call(&format!("report {folder}")).ends_with(2, &format!("{name} belongs to another user"));
+        desk.shell(&format!("rm {folder}/{name}"));
+    }
+    desk.shell("chown -R 65534 sweep");
+    desk.call("report sweep").ends_with(0, "");
+}
