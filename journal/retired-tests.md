@@ -120,3 +120,5 @@ It read every change to an older test between 0.3.0 and `fd96487e`, and the port
   In the recovery's simulation, the new law in `hand_overs.rs` lets a launcher drop late lines, and so can't see hosts that announce below its record.
 
 `a_reduction_keeps_to_links_that_stay_lit_or_is_refused` was never released. Its refusal [was wrong](bugs/a-reduction-tree-lay-over-dark-circuits.md), so it now demands `unfinished` and `gave_up` of that case.
+
+`a_fresh_launch_does_not_answer_its_until…` and `a_launch_that_is_refused_removes_none…` removed the folder that a refused launch had left. They now demand that it leaves none.

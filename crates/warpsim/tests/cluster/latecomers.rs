@@ -58,6 +58,7 @@ fn a_fresh_launch_does_not_answer_its_until_with_the_result_of_an_earlier_run() 
         assert_eq!(site.await_exit(0), Some(status), "{flags}");
         site.assert_no_process_is_left();
         assert_eq!(site.disk(0).join("result.json").exists(), status == 0);
-        fs::remove_dir_all(site.disk(0)).unwrap();
+        // A launch that is refused leaves no folder.
+        assert_eq!(fs::remove_dir_all(site.disk(0)).is_ok(), status == 0);
     }
 }

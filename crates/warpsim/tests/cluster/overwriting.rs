@@ -51,7 +51,8 @@ fn a_launch_that_is_refused_removes_none_of_its_scenarios_earlier_commits() {
         launch_on_own_disks(site);
         let status = site.await_exit(0);
         site.assert_no_process_is_left();
-        fs::remove_dir_all(site.disk(0)).unwrap();
+        // A launch that is refused leaves no folder.
+        assert_eq!(fs::remove_dir_all(site.disk(0)).is_ok(), status == Some(0));
         status
     };
     assert_eq!(run(&mut site, "--until 20us"), Some(0));
