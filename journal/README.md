@@ -512,6 +512,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A Slurm job with `--gpus` started no host](bugs/slurm-job-with-gpus.md)
 - [Slurm nodes with some names had no rack](bugs/slurm-racks-are-lost.md)
 - [A dead launcher's late login ended the next launch](bugs/dead-launchers-late-login.md)
+- [A checkpoint that nobody had asked for was taken for lost](bugs/not-asked-was-taken-for-lost.md)
 
 ### Secrets and strangers
 
@@ -527,6 +528,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Other users' links and files, under names that nobody had listed](bugs/other-users-links-and-files.md)
 - [Small files took all memory](bugs/small-files-took-all-memory.md)
 - [A stranger's port, a password, a shared secret and escape codes](bugs/strangers-secrets-and-codes.md)
+- [The guards refused a user's own paths, and let a colleague's sweep in](bugs/guards-refused-a-users-own-paths.md)
 
 ### A run's folder and its outputs
 
@@ -634,6 +636,11 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [A token crossed to one rack several times](bugs/tokens-crossed-to-one-rack-several-times.md)
 - [Two jobs each had all of the same GPUs](bugs/two-jobs-had-the-same-gpus.md)
 - [Waits were booked to whatever was left](bugs/waits-were-booked-as-a-remainder.md)
+- [DeepSeek-V3's preset dropped its schedule, and then did not fit](bugs/a-preset-dropped-its-schedule-and-did-not-fit.md)
+- [A service held more caches than its memory has room for](bugs/caches-exceeded-the-memory.md)
+- [A smaller default allreduce took twice as long](bugs/folding-outlasted-its-gain.md)
+- [The order of paired passes turned on a picosecond](bugs/the-order-of-lanes-turned-on-a-picosecond.md)
+- [Tokens never spread between the runs of one server](bugs/tokens-never-spread-between-runs.md)
 
 ### Traces
 
@@ -647,6 +654,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Congestion never lengthened a Chakra send](bugs/congestion-never-lengthened-a-chakra-send.md)
 - [A Chakra trace before a very large one was no part of its job](bugs/first-chakra-trace-has-no-hash.md)
 - [A PyTorch trace over gloo sent nothing](bugs/a-trace-over-gloo-sent-nothing.md)
+- [Wildcards took time in the square of the messages that had overtaken a large one](bugs/wildcards-took-quadratic-time.md)
 
 ### Reading scenarios, tables and topologies
 
@@ -674,6 +682,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [The labels of a filtered frame became endpoints](bugs/labels-of-a-filtered-frame-became-endpoints.md)
 - [A unit was dropped if its comment was worded otherwise](bugs/units-in-other-words-were-dropped.md)
 - [Files were misread in silence, and ordinary ones were refused](bugs/files-misread-in-silence.md)
+- [A distribution with a column of packets beside its sizes was refused](bugs/packets-beside-bytes-were-refused.md)
 
 ### Figures, warnings and forecasts
 
@@ -738,6 +747,9 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [Dealt runs started from zero, and finished ones were deleted or computed again](bugs/dealt-runs-lost-their-work.md)
 - [Dealt sweeps never ended, or failed sound runs](bugs/dealt-sweeps-that-never-ended.md)
 - [A search ranked timeouts that estimates ignore, and refused a key that they read](bugs/searches-and-the-keys-that-estimates-read.md)
+- [A sweep that never got a host replaced the folder's table](bugs/a-sweep-that-never-got-a-host-replaced-the-table.md)
+- [Broken links failed a run that never stopped](bugs/broken-links-failed-a-run-that-never-stopped.md)
+- [An earlier release's estimates and finalists did not open](bugs/stored-estimates-and-finalists-were-refused.md)
 
 ### The report, `explain` and Python
 
@@ -761,6 +773,7 @@ Some entries call each other by codes, such as L1, with which their files' names
 - [The report held every sample in memory](bugs/the-report-held-every-sample.md)
 - [The report and `explain` left out faults, windows and runs](bugs/the-report-left-out-faults-and-runs.md)
 - [Python and JSON lost types and warnings](bugs/values-lost-their-types.md)
+- [`diff` lost a key whose value was `inf`](bugs/diff-lost-an-infinite-value.md)
 
 ### Tests and documents
 

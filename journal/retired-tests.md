@@ -113,7 +113,7 @@ The unit test `a_copy_counts_once_it_is_whole_and_then_replaces_the_one_before` 
 
 It read every change to an older test between 0.3.0 and `fd96487e`, and the ports of the review's scripts. It found no loosening that hides a bug. It did not see `every_run_can_be_explained` or `most_copied` as they now are, nor anything below.
 
-- The test of a window that is widened for a fault had no lower bound on its start, which it now has, and `mpi_goes_by_its_thresholds` did not pin its new threshold.
+- The test of a window that is widened for a fault had no lower bound on its start, which it now has, and `mpi_goes_by_its_thresholds` does not pin the threshold of folding, which now has a test of its own.
 - `what_is_sent_after_the_last_delivery…` has a tolerance of 0.05, and no longer reaches the cap at 1.
 - Three ports of the shelf's scripts waited for a folder, and not for a commit in it. They now wait for a commit.
 - Two changes had not been listed. In the engine's simulation a frame with a bad time or event is now a failed fast path, and no panic; that is still caught, but for seeds with a planted flaw.

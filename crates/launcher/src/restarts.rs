@@ -22,8 +22,9 @@ impl Launcher<'_> {
     pub(super) fn follow_hosts_file(&mut self, config: &mut HostConfig) {
         let Some(file) = &mut self.hosts_file else { return };
         let before = config.edits.version;
-        file.follow(config).inspect(|notice| self.display.warn(notice));
+        let notice = file.follow(config);
         if config.edits.version == before {
+            notice.inspect(|notice| self.display.warn(notice));
             return;
         }
         self.fleet.hosts = config.hosts.clone();
@@ -31,6 +32,8 @@ impl Launcher<'_> {
         config.known_places.extend(listed.places.iter().map(Place::without_template));
         let written = self.recorder.as_mut().map(|it| it.write_down(listed, None));
         let launched = self.launched.as_mut().map(|launched| launched.add(&config.hosts));
+        // Whoever reads this may count on the new machines' being written down.
+        notice.inspect(|notice| self.display.warn(notice));
         for failure in written.into_iter().chain(launched).filter_map(Result::err) {
             self.display.warn(&failure.to_string());
         }
