@@ -71,9 +71,17 @@ impl RunName {
 
     /// Whether the study in this folder has the run's files.
     pub fn is_over_in(&self, out: &Path) -> bool {
+        match self.0.starts_with(OF_AN_ESTIMATE) {
+            true => self.in_study(out).join(ESTIMATE).is_present(),
+            false => Publication::is_in(&self.in_study(out)),
+        }
+    }
+
+    /// Its folder in a study's, which is made before the run is dealt.
+    pub fn in_study(&self, out: &Path) -> PathBuf {
         match self.0.strip_prefix(OF_AN_ESTIMATE) {
-            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name).join(ESTIMATE).is_present(),
-            None => Publication::is_in(&self.inside(&out.join(RUNS))),
+            Some(name) => out.join(folder_of(Fidelity::Flow)).join(name),
+            None => self.inside(&out.join(RUNS)),
         }
     }
 
@@ -221,6 +229,8 @@ pub(super) struct Hello {
     pub under_way: Vec<(RunName, Resources)>,
     /// Those whose processes are running.
     pub computing: Vec<RunName>,
+    /// Those that this process was dealt, and has yet to answer for.
+    pub owed: Vec<RunName>,
     /// The copies on its shelf.
     pub copies: Vec<(RunName, Time)>,
     /// Whether it has come only to hand its work over.

@@ -464,3 +464,23 @@ fn a_run_that_goes_on_does_not_fail_however_often_its_machines_link_breaks() {
     assert_eq!(sweep.finish().0, Some(0));
     assert_is_one_machines(&workdir, "--seeds 1");
 }
+
+#[test]
+fn a_finished_sweep_does_not_dismiss_a_machine_that_works_for_another() {
+    let workdir = workdir(0);
+    let finished = "sweep design.toml --vary seed=7 --workers 1 --out finished";
+    assert!(command(&workdir, finished).output().unwrap().status.success());
+    workdir.hold_back();
+    let (mut sweep, address) = listen(&workdir, "127.0.0.1:0", "--seeds 1");
+    let mut machine = join(&workdir, &address, "a");
+    await_running(&mut sweep, 1);
+    drop(sweep);
+    let open = || command(&workdir, &format!("{finished} --listen {address}")).output().unwrap().status;
+    assert!(open().success() && machine.child.try_wait().unwrap().is_none(), "it has left its run");
+    workdir.release();
+    eventually(|| files_in(&workdir, "a/warpsim-machine-0", "result.json").len() == 1);
+    assert!(open().success() && machine.child.try_wait().unwrap().is_none(), "it has left with its result");
+    assert_eq!(listen(&workdir, &address, "--seeds 1").0.finish().0, Some(0));
+    assert_eq!(machine.finish().0, Some(0));
+    assert_is_one_machines(&workdir, "--seeds 1");
+}

@@ -142,7 +142,16 @@ impl Board {
                 self.offers.entry(run).or_default().push((host, self.now));
             }
         }
-        if let Some(is_over) = self.farewell {
+        self.take_leave(host);
+    }
+
+    /// If the study is ending, it tells a machine so. It only hangs up on one that is still at work for another study.
+    pub fn take_leave(&mut self, host: usize) {
+        let (Some(is_over), Some(link)) = (self.farewell, &self.members[host].link) else { return };
+        let is_left_to_it = |run| self.offers.get(run).is_some_and(|all| all.iter().any(|it| it.0 == host));
+        if link.foreign.iter().any(is_left_to_it) {
+            self.lose(host, "works for another sweep");
+        } else {
             self.members[host].send(&Order::Leave { is_over });
         }
     }

@@ -46,6 +46,8 @@ pub(super) struct Link {
     pub runs: HashMap<RunName, Resources>,
     /// The runs that have a folder there.
     pub folders: BTreeSet<RunName>,
+    /// Those that another study has dealt it.
+    pub foreign: Vec<RunName>,
     /// Where other machines reach its shelf.
     pub shelf: Option<Keeper>,
     /// Members that have the same one fail together.

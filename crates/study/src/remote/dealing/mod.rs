@@ -50,7 +50,7 @@ use warpsim_recovery::HostId;
 use warpsim_store::held;
 use warpsim_transport::{Credentials, Line, Secret};
 
-use super::protocol::{Ending, Keeper, LONGEST_PAUSE, Order, RunName};
+use super::protocol::{Ending, Keeper, LONGEST_PAUSE, RunName};
 use super::{Leftovers, Machines, lock, shared_secret};
 use crate::child::{ChildProgress, Run, Setback, TICK};
 use crate::failure::{Failure, While};
@@ -328,7 +328,7 @@ impl Drop for Dealer {
         });
         let mut board = self.board();
         board.farewell = Some(self.is_over);
-        board.members.iter().for_each(|member| member.send(&Order::Leave { is_over: self.is_over }));
+        (0..board.members.len()).for_each(|host| board.take_leave(host));
         drop(board);
         let (deadline, listed) = (Instant::now() + FAREWELL, self.office.listed.len());
         logins.into_iter().for_each(|mut logins| logins.end(deadline));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_cluster::build_hash;
+use warpsim_files::Look;
 use warpsim_recovery::HostId;
 use warpsim_run_folder::PublicationWriter;
 use warpsim_transport::Line;
@@ -130,6 +131,8 @@ impl Session {
         };
         let held = hello.folders.iter().chain(hello.copies.iter().map(|(run, _)| run));
         let over = HashSet::from_iter(held.filter(is_over).cloned());
+        let foreign =
+            hello.owed.iter().filter(|run| !run.in_study(&office.out).is_present()).cloned().collect();
         let mut board = lock(&office.board);
         let (host, machine, all, shelf) = match self.origin {
             Origin::Listed(host) => {
@@ -162,6 +165,7 @@ impl Session {
             since: board.now,
             runs: HashMap::new(),
             folders: Default::default(),
+            foreign,
             shelf: shelf.map(|address| Keeper::Machine(host, address, hello.id)),
             machine,
             is_leaving: hello.is_leaving,

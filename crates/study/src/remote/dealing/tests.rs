@@ -32,17 +32,18 @@ fn call(board: &mut Board, host: usize, mebibytes: u64, copy: Option<u64>) {
         since: board.now,
         runs: Default::default(),
         folders: Default::default(),
+        foreign: Vec::new(),
         shelf: Some(Keeper::Machine(host, String::new(), 0)),
         machine: Site::Own(host),
         is_leaving: false,
         awaits_disk: true,
     };
-    let (id, name, port, folders, under_way, computing, is_leaving) = Default::default();
+    let (id, name, port, folders, under_way, computing, owed, is_leaving) = Default::default();
     let copies = Vec::from_iter(copy.map(|time| (run(), Time(time))));
     board.greet(
         host,
         link,
-        Hello { id, name, resources, port, folders, under_way, computing, copies, is_leaving },
+        Hello { id, name, resources, port, folders, under_way, computing, owed, copies, is_leaving },
         &HashSet::new(),
     );
 }

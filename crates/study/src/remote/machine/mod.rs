@@ -255,6 +255,7 @@ impl Machine {
         let computing = self.errands.iter().filter(|(_, errand)| errand.resources().is_some());
         Hello {
             computing: computing.map(|(run, _)| run.clone()).collect(),
+            owed: self.owed.keys().cloned().collect(),
             id: self.id,
             name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             resources: self.resources,
