@@ -87,7 +87,7 @@ These pinned [wrong values](one-account-of-a-rank.md), and now pin the right one
 
 `a_sender_with_endless_retries_gives_up_before_time_runs_out` demanded that a sender with retries left give up after 53 days, which [was the bug](bugs/counts-and-time-ended-in-silence.md).
 `a_sender_with_endless_retries_meets_the_end_of_time` replaces it. The run must still end, and now at the simulator's stated limit.
-The random suite no longer gives `hpcc` class weights, since that pair is refused.
+The random suite no longer gives `hpcc` class weights, since that pair is refused. For the same reason it gives an A100 no FP8.
 
 | test | what changed |
 | --- | --- |
@@ -120,3 +120,5 @@ It read every change to an older test between 0.3.0 and `fd96487e`, and the port
   In the recovery's simulation, the new law in `hand_overs.rs` lets a launcher drop late lines, and so can't see hosts that announce below its record.
 
 `a_reduction_keeps_to_links_that_stay_lit_or_is_refused` was never released. Its refusal [was wrong](bugs/a-reduction-tree-lay-over-dark-circuits.md), so it now demands `unfinished` and `gave_up` of that case.
+
+`a_fresh_launch_does_not_answer_its_until…` and `a_launch_that_is_refused_removes_none…` removed the folder that a refused launch had left. They now demand that it leaves none.
