@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | In a list of over 1 MiB, `950.000` beside `999,5` was 950. A short list was refused. | Only the first piece was searched for marks. | Every piece gives its evidence, and its first numbers of two meanings. The list is refused unless the whole bears out how those were read. |
 | `Size (1460B)` counted in 11,460 B, and `Time (100ns)` in 1,100 ns. | A 1 was written before any unit. The key `time_unit` had a rule of its own. | One function reads a unit, with or without a number. |
+| `Time (100 ns)` and `Time (0.1us)` were overruled by `time_unit`. | The space or the point parted the unit into words, so it was unknown. | A quantity in brackets is read whole. |
 | `unit = "1B"` overruled `Size (KB)`. | The key held, and nobody was told. | Two units that disagree are refused. |
 | `rack = east` was dropped, so one rack held all copies. | Any word but `rack=…` passed for another program's. | The line has a grammar. Only MPI's slots are ignored. |
 | `Node1` was a switch beside `node2`. A space of no width, or a typographic dash, made a second switch. | Only edge lists compared spellings, and not with the prefix. NFKC keeps those characters. | `Spellings` serves edge lists, DOT and GraphML, with Unicode's own sets of dashes and ignorable characters. |

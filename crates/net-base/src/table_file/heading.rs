@@ -39,7 +39,10 @@ impl Column {
         }
         match rest {
             [] => Some(Naming::Bare),
-            _ => self.unit.map(|unit| unit(&rest.join("/")).map_or(Naming::InUnknownUnit, Naming::InUnit)),
+            _ => {
+                let written = quantity_in_brackets(cell, rest).unwrap_or_else(|| rest.join("/"));
+                self.unit.map(|unit| unit(&written).map_or(Naming::InUnknownUnit, Naming::InUnit))
+            }
         }
     }
 
@@ -90,6 +93,15 @@ impl Column {
         }
         Ok(found.first().copied())
     }
+}
+
+/// A unit such as `(100 ns)` or `[0.1us]` as one word, if it has all these words of its cell.
+fn quantity_in_brackets(cell: &str, rest: &[&str]) -> Option<String> {
+    let inside = cell.trim_end().strip_suffix([')', ']'])?.rsplit_once(['(', '['])?.1.trim();
+    let (count, unit) = inside.split_at(inside.find(|c: char| !c.is_ascii_digit() && c != '.')?);
+    let unit = unit.trim_start();
+    (!count.is_empty() && unit.starts_with(char::is_alphabetic) && words(inside) == rest)
+        .then(|| format!("{count}{unit}"))
 }
 
 /// Parts `srcRank`, `node_1` and `Size (KiB)` into two words each.

@@ -42,7 +42,12 @@ fn rows_between_two_numbers_never_give_them_another_meaning() {
 
 #[test]
 fn a_headings_unit_may_begin_with_a_number() {
-    for text in ["Time (100ns),src,dst,size_4KiB\n50,0,1,2", "Time (1ns),src,dst,Size (1B)\n5000,0,1,8192"] {
+    for text in [
+        "Time (100ns),src,dst,size_4KiB\n50,0,1,2",
+        "Time (1ns),src,dst,Size (1B)\n5000,0,1,8192",
+        "Time (100 ns),src,dst,Size [4 KiB]\n50,0,1,2",
+        "Time (0.1us),src,dst,Size (0.5 KiB)\n50,0,1,16",
+    ] {
         assert_eq!(messages(&trace(text)), [[5_000_000, 0, 1, 8192]], "{text}");
     }
     let sizes = |text| messages(&distribution(text));
