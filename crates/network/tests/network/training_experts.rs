@@ -151,3 +151,19 @@ fn a_network_that_takes_next_to_no_time_exposes_next_to_nothing() {
         }
     }
 }
+
+#[test]
+fn a_job_ends_under_any_schedule_overlap_and_skew_and_keeps_its_bubble() {
+    for schedule in ["1f1b", "dualpipe"] {
+        for overlap in ["[]", "['data']", "['expert']", "['expert', 'data']"] {
+            for (skew, vocabulary) in [(0, 0), (1, 0), (1, 100)] {
+                let keys = format!(
+                    "layers = 8, batch = 16, experts = 12, parallel = {{ expert = 2, pipeline = 4 }}, \
+                     vocabulary = {vocabulary}, overlap = {overlap}, expert_skew = {skew}, schedule = '{schedule}'"
+                );
+                let run = training(&keys).run();
+                assert!(run.json["outcome"] == "completed" && run.count("traffic/0/bubble_ps") > 0, "{keys}");
+            }
+        }
+    }
+}

@@ -225,8 +225,8 @@ impl Training {
         let stage = self.stage(progress);
         while progress.iteration < self.iterations {
             while let Some(&turn) = stage.turns.get(progress.current.turn as usize) {
-                // The second lane may let the first go on.
-                for lane in [0, 1, 0].into_iter().take(1 + turn.iter().flatten().count()) {
+                // Either lane may let the other go on.
+                for lane in [0, 1, 0, 1].into_iter().take(2 * turn.iter().flatten().count()) {
                     if let Some(task) = self.lane_task(lane, turn, progress, pace) {
                         return Some(task);
                     }
@@ -327,7 +327,7 @@ impl Training {
                 (Some(step), part) => step.communications[part as usize - 1].map(|it| {
                     let own = &mut progress.current.lanes[lane as usize];
                     (own.kind, own.way) = (Some(it.kind), it.way);
-                    progress.current.gives_way |= lane == 0 && turn[1].is_some();
+                    progress.current.gives_way |= lane == 0 && turn[1].is_some() && self.pipeline.is_paired;
                     (id, self.collective(&it, lane, progress))
                 }),
                 (None, 1) => self.transfer(pass, &place, progress).map(|task| (id, task)),
