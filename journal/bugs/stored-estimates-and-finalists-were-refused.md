@@ -11,3 +11,6 @@
 **Limit.** A skipped combination and a filter are known only by their text, so they must be spelt as they were.
 
 **Tests.** `stored_estimates_and_finalists_open_with_the_figures_that_they_had` and `stored_estimates_and_finalists_answer_no_other_command`, on folders that 0.3.0 made.
+
+**What an independent test found then.** A sweep that had left designs out for two reasons was still refused, since `skipped` is not in the order of the combinations. It is now looked up by its values.
+A single estimate was refused too, since only runs of packets looked for another release's job. The tests are `a_stored_sweep_opens_in_whatever_order…` and `a_single_estimate_of_an_earlier_release…`.

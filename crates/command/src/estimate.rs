@@ -17,13 +17,18 @@ use crate::outcome::{Assessment, add_warnings};
 use crate::overwrite::Successor;
 use crate::publish::MODEL_VERSION;
 use crate::scenario::{ModelKind, Scenario};
-use crate::{console, overwrite};
+use crate::{console, overwrite, upgrade};
 
 pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, common) = (Instant::now(), &arguments.common);
     refuse_flags_for_packets(arguments)?;
     let name =
         common.out.clone().unwrap_or_else(|| PathBuf::from(format!("{}.estimate", common.out().display())));
+    if !(arguments.claimed_job || arguments.overwrite)
+        && let Some(estimate) = upgrade::stored_estimate(&name, common, models)
+    {
+        return show(&estimate, "", (&name, launch), common.json);
+    }
     let scenario = match arguments.claimed_job {
         true => Scenario::of_job(claim::require_job(&name)?, models)?,
         false => Scenario::load(&common.source, models)?,
@@ -55,9 +60,13 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
         console::warn(&failure.to_string());
     }
     published?;
+    show(&estimate, &summary.text, (&name, launch), common.json)
+}
+
+fn show(estimate: &Value, text: &str, (out, launch): (&Path, Instant), is_json: bool) -> Result<(), Failure> {
     let (assessment, file, wall) =
-        (Assessment::of(&estimate), name.join(ESTIMATE), launch.elapsed().as_secs_f64());
-    if common.json {
+        (Assessment::of(estimate), out.join(ESTIMATE), launch.elapsed().as_secs_f64());
+    if is_json {
         let line = json!({
             "type": "estimated",
             "wall_s": wall,
@@ -68,7 +77,7 @@ pub fn run(arguments: &Run, models: &[ModelKind]) -> Result<(), Failure> {
         });
         console::print(&line.to_string());
     } else {
-        summary.text.lines().for_each(console::print);
+        text.lines().for_each(console::print);
         assessment.lines().iter().for_each(|line| console::print(line));
         console::print(&format!(
             "This is an estimate, and not a result. It took {wall:.2} s, and is in {}",

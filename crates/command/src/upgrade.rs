@@ -1,5 +1,8 @@
 //! What `run` and `host` do with a run that another release has finished.
 
+use std::path::Path;
+
+use serde_json::Value;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
@@ -7,11 +10,12 @@ use warpsim_transport::Hosts;
 
 use crate::arguments::CommonFlags;
 use crate::claim::{finished_by_another_release, job_and_build_in, job_of_another_release};
+use crate::directory::{self, ESTIMATE};
 use crate::display::Display;
 use crate::failure::Failure;
-use crate::overwrite;
 use crate::scenario::ModelKind;
 use crate::scenario::stored::{StoredFiles, Values};
+use crate::{console, overwrite};
 
 pub const MODELS_MAY_DIFFER: &str =
     "Its model may differ: give --out another folder for this release's figures.";
@@ -48,6 +52,14 @@ fn open_stored(job: Job, flags: &CommonFlags, models: &[ModelKind]) -> Option<Di
     display.found_finished();
     display.warn(&format!("Another release of warpsim made this run. {MODELS_MAY_DIFFER}"));
     Some(display)
+}
+
+/// The folder's estimate, if another release has made it by this command.
+pub(crate) fn stored_estimate(out: &Path, flags: &CommonFlags, models: &[ModelKind]) -> Option<Value> {
+    job_of_another_release(out).filter(|job| is_of(job, flags, models))?;
+    let estimate = directory::read_json(&out.join(ESTIMATE)).ok()?;
+    console::warn(&format!("Another release of warpsim made this estimate. {MODELS_MAY_DIFFER}"));
+    Some(estimate)
 }
 
 fn is_of(job: &Job, CommonFlags { source, .. }: &CommonFlags, models: &[ModelKind]) -> bool {

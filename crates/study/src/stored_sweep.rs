@@ -47,10 +47,11 @@ impl StoredSweep {
     ) -> Option<()> {
         let choice = &flags.choice;
         let skipped = Vec::<Skipped>::deserialize(&self.manifest["skipped"]).unwrap_or_default();
-        let (mut skipped, mut stored) =
-            (skipped.into_iter().peekable(), self.runs("runs", plan, flags, models));
+        let mut skipped =
+            HashMap::<_, _>::from_iter(skipped.into_iter().map(|it| (json!(it.values).to_string(), it)));
+        let mut stored = self.runs("runs", plan, flags, models);
         for values in combinations {
-            match skipped.next_if(|it| it.values == by_key(&plan.keys, values)) {
+            match skipped.remove(&json!(by_key(&plan.keys, values)).to_string()) {
                 Some(it) if it.is_by_a_filter() && !choice.filters.iter().any(|filter| it.is_by(filter)) => {
                     return None;
                 }

@@ -304,3 +304,18 @@ fn stored_estimates_and_finalists_answer_no_other_command() {
     }
     look(&desk, &FINALISTS.replace("--skip-invalid", ""), "finalists").ends_with(2, "endpoints_per_router");
 }
+
+#[test]
+fn a_single_estimate_of_an_earlier_release_opens_with_its_own_command_only() {
+    let desk = desk_of("0.3.0");
+    desk.shell("cp -r estimates/estimates/100ns-* single");
+    look(&desk, "run design.toml --fidelity flow", "single").ends_with(0, "Another release");
+    look(&desk, "run design.toml --fidelity flow --set seed=9", "single").ends_with(2, "");
+}
+
+#[test]
+fn a_stored_sweep_opens_in_whatever_order_it_lists_what_it_left_out() {
+    let desk = desk_of("0.3.0");
+    // The filtered value comes first, and the invalid one is still listed first.
+    look(&desk, &FINALISTS.replace("0,2,3,9", "9,2,3,0"), "finalists").ends_with(0, "Another release");
+}
