@@ -20,3 +20,6 @@ Two tests in `cluster/former_machines.rs` that alter the list now alter both cop
 
 **What is left.** If both copies of the list are damaged, they are named and the former paths are forgotten. Once a launch has committed, it no longer starts over for a failing host's files.
 A copy that must ask the machines of an original that has gone on takes that one's last commit for its floor.
+
+**The first fix left hosts running,** as an independent test found. A launch that only added a machine stopped at once at a signal during its logins, and so stopped no host of a killed launcher.
+It now does that only if the places that it leaves out may have the only copies, and names those that it has not reached. The test is `a_signal_while_a_replaced_machine_is_asked_stops_the_hosts_of_the_others`.

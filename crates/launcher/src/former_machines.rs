@@ -230,6 +230,7 @@ impl MachineList {
             ));
         }
         let mut dropped = self.out_of_sight(start, here >= floor);
+        let may_have_only_copies = self.could_have_all_copies(machines_of(dropped.iter().copied()).len());
         dropped.retain(|&place| !recalled.answered.contains(place));
         let mut dropped = Vec::from_iter(machines_of(dropped));
         let unheard = dropped.iter().map(|&machine| machine.into()).collect();
@@ -242,7 +243,7 @@ impl MachineList {
                 dropped.join(", ")
             ));
         }
-        Recalled { has_asked: true, unheard, ..recalled }
+        Recalled { may_have_only_copies, unheard, ..recalled }
     }
 
     /// Gathers their latest checkpoint, unless one as late is `here`, or only the places that are still listed have any.
@@ -407,7 +408,8 @@ fn renew_offers(logins: &mut Logins, collection: &mut Collection, signals: &Stop
 /// What the former machines have said.
 #[derive(Default)]
 pub(super) struct Recalled {
-    pub has_asked: bool,
+    /// Whether the places that this launch leaves out may have every copy of a file.
+    pub may_have_only_copies: bool,
     /// The machines with a place that is out of sight, and has not answered.
     pub unheard: BTreeSet<String>,
     /// The last commit that any has recorded.

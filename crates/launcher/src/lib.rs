@@ -243,7 +243,11 @@ fn launch_hosts(
         (recalled, _lock) =
             find_checkpoint((&asker, &mut config), (out, recorder), floor, (gathered, leads), &signals)?;
         // What the signal has cut short is not known to be lost.
-        if recalled.has_asked && signals.strongest().is_some() {
+        if recalled.may_have_only_copies && signals.strongest().is_some() {
+            if !recalled.unheard.is_empty() {
+                let machines = Vec::from_iter(recalled.unheard).join(", ");
+                display.warn(&format!("hosts of an earlier launch may still be running on {machines}"));
+            }
             return Err(Preemption::new(signals).conclude(display));
         }
         _courier = Some(Courier::start(asker, recorder.machines.clone(), signals.clone())?);

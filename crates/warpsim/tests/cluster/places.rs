@@ -199,6 +199,23 @@ fn a_signal_while_the_former_machines_are_asked_starts_no_host() {
     assert!(!site.path(&format!("disks/ssh-{}-0", site.wiring.address(3))).exists(), "a host was started");
 }
 
+#[test]
+fn a_signal_while_a_replaced_machine_is_asked_stops_the_hosts_of_the_others() {
+    if !has_root() {
+        return;
+    }
+    let mut site = under_way();
+    let (former, tried) = (site.roster()["hosts"][0]["pid"].clone(), site.path("tried"));
+    site.kill(0);
+    fs::write(site.path("slow"), format!("case $* in *name-build) touch {tried:?}; exit 255;; esac"))
+        .unwrap();
+    Launch { machines: [0, 1, 3], ..FIRST }.start(&mut site);
+    site.wait_until("it logs in", |_| tried.exists().then_some(()));
+    signal(&site.pid(0), Signal::TERM);
+    assert_ne!(site.await_exit(0), Some(0));
+    assert!(site.alive().iter().all(|(pid, _)| former != *pid), "it is left running");
+}
+
 /// They refuse every login until the launcher has given them up and starts its hosts.
 #[test]
 fn a_renamed_folder_asks_the_machines_that_come_back_late() {
