@@ -33,4 +33,5 @@ The time series does not carry over a queue of one or two packets, nor any queue
 | --- | --- | --- | --- |
 | Nine lost acknowledgements stretched a window of 50 µs to 4 ms. | All late packets were taken to cross one link. | If every message has arrived, they must also be over 5% of all packets. | `a_few_lost_acknowledgements_do_not_keep_the_window_open` |
 | With traffic that starts at 10 s, a mean was again above its peak. | Late packets are counted in bins of 0.8% of the time, and the last delivery's bin could be left out. | That bin counts. | `retries_keep_the_window_open_however_late_the_traffic_starts` |
+| Then traffic that starts at 100 ms had a sixth of its accepted load. | That bin had the early retries too. | Their times count from the traffic's start. A short job long after another can still be so misjudged. | `early_retries_do_not_keep_the_window_open_however_late_the_traffic_starts` |
 | `explain` left out the link with 99% of the delay. | Ten links that had each lost a message took all places. | Up to half are kept for the other causes. | `many_links_that_lose_a_message_leave_room_for_the_bottleneck` |

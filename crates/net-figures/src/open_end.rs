@@ -12,7 +12,7 @@ const NEGLIGIBLE: f64 = 0.05;
 /// count all that they carry, so it then lasts until the network is quiet.
 pub(crate) fn find(totals: &Totals, network: &Network) -> Time {
     let (last, transport, packets) = (totals.last_delivery, &network.transport, &totals.series.sum);
-    let late = totals.setbacks.most_above(last.0);
+    let late = totals.setbacks.most_above(last.saturating_sub(network.recording.start).0);
     let payload = packets.payload.checked_div(packets.delivered).map_or(transport.mtu, |mean| mean as u32);
     let size = f64::from(transport.wire_bytes(payload)) / f64::from(transport.largest_packet());
     let busy = late as f64 * size * network.links.longest_packet_time.0 as f64;

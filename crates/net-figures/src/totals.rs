@@ -34,7 +34,7 @@ statistics! {
         /// The packets that were delivered in the measuring window, and the routers on their paths.
         pub(crate) measured_packets: Sum,
         pub(crate) hops: Sum,
-        /// The times at which data packets were dropped, or sent again.
+        /// How long after the traffic's start data packets were dropped, or sent again.
         pub(crate) setbacks: Distribution,
         /// The data that has [arrived](Arrival) in the measuring window: as the bytes of packets that were
         /// far from any edge of it or of an interval, and as the amounts of the others.
@@ -233,7 +233,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Sent { time, retry: false } => totals.sample(time, network).sent += 1,
         Observation::Sent { time, retry: true } => {
             totals.sample(time, network).retransmitted += 1;
-            totals.setbacks.record(time.0);
+            totals.setbacks.record(time.saturating_sub(recording.start).0);
         }
         Observation::SentMany { time, packets } => totals.sample(time, network).sent += packets.into(),
         Observation::DeliveredMany(many) => _ = totals.deliver_many(many, network.transport.mtu, network),
@@ -245,12 +245,12 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         ),
         Observation::Dropped(time) => {
             totals.sample(time, network).dropped += 1;
-            totals.setbacks.record(time.0);
+            totals.setbacks.record(time.saturating_sub(recording.start).0);
         }
         Observation::Discarded(time) => {
             totals.sample(time, network).dropped += 1;
             totals.losses.add_discarded();
-            totals.setbacks.record(time.0);
+            totals.setbacks.record(time.saturating_sub(recording.start).0);
         }
         Observation::Stranded(time) => totals.last_sending.record(time),
         Observation::DropBooked { now, time } => totals.booked_drops.record(now, time),
@@ -314,7 +314,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         }
         Observation::ReductionLoss { time, is_final } => {
             totals.reduction_losses[usize::from(is_final)] += 1;
-            totals.setbacks.record(time.0);
+            totals.setbacks.record(time.saturating_sub(recording.start).0);
         }
         Observation::Forwarded => totals.forwarded_messages += 1,
         Observation::ScaledUp { time, size } => {

@@ -18,6 +18,8 @@ pub struct Recording {
     pub choice: Choice,
     /// When the bulk of each entry begins, unless it follows another.
     beginnings: Vec<Option<Time>>,
+    /// When the first entry starts.
+    pub start: Time,
     /// The words of the tables' `name` column, if any entry has a name.
     pub names: Option<&'static [&'static str]>,
     pub sample_every: Time,
@@ -50,6 +52,7 @@ impl Recording {
             window,
             choice,
             beginnings: Vec::new(),
+            start: Time::ZERO,
             names: None,
             sample_every,
             messages,
@@ -81,6 +84,7 @@ impl Recording {
             })
         };
         self.beginnings = beginnings(|pattern| pattern.lead_time_of_bulk()).collect();
+        self.start = beginnings(|_| Time::ZERO).flatten().min().unwrap_or_default();
         let start = beginnings(|pattern| pattern.lead_time()).flatten().min().unwrap_or_default();
         let steady = Window::steady(traffic);
         (self.window, self.choice) = match self.choice {

@@ -173,3 +173,24 @@ fn a_few_lost_acknowledgements_do_not_keep_the_window_open() {
     }
     assert!(duplicates > 0);
 }
+
+#[test]
+fn early_retries_do_not_keep_the_window_open_however_late_the_traffic_starts() {
+    for seed in 790..800 {
+        let [early, late] = [0, 100_000].map(|start| {
+            let study = Study::whole(&format!(
+                "seed = {seed}
+                {}
+                router = {{ kind = 'ethernet', delay = '100ns', pfc = false, shared_buffer = '512KiB' }}
+                transport.kind = 'uet'
+                traffic = [{{ kind = 'uniform', messages = 30, size = '4KiB', load = 0.5, start = '{start}us' }}]
+                faults = [{{ kind = 'link-down', routers = [0, 4], at = '{}us', silent = true }}]",
+                TREE.replace("[8, 8], parents = [1, 8]", "[4, 4], parents = [1, 2]"),
+                start + 20
+            ));
+            let run = study.run();
+            run.count("measuring_window_ps/to") > run.count("completion_time_ps")
+        });
+        assert_eq!(early, late, "seed {seed}");
+    }
+}
