@@ -122,3 +122,6 @@ It read every change to an older test between 0.3.0 and `fd96487e`, and the port
 `a_reduction_keeps_to_links_that_stay_lit_or_is_refused` was never released. Its refusal [was wrong](bugs/a-reduction-tree-lay-over-dark-circuits.md), so it now demands `unfinished` and `gave_up` of that case.
 
 `a_fresh_launch_does_not_answer_its_until…` and `a_launch_that_is_refused_removes_none…` removed the folder that a refused launch had left. They now demand that it leaves none.
+
+`commits_do_not_go_back_when_every_record_of_them_is_damaged` failed twice on a crowded machine: the run ended before it had a checkpoint past the lost commit, and so printed no `resumed`. That is now a known issue.
+The test waits for that line before it lets the run go at full speed, with the same assertions. This has not been checked independently.

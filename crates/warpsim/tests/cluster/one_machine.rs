@@ -118,6 +118,8 @@ fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
     site.wait_until("an earlier checkpoint is recorded", |site| {
         (records_in(&site.disk(0)).len() > damaged.len()).then_some(())
     });
+    // At full speed, it could end before it had a checkpoint past them.
+    site.await_line("resumed", |_| true);
     site.finish();
     assert!(site.lines().iter().any(|(_, line)| line["type"] == "resumed" && line["time_ps"] == 600_000_000));
     assert!(site.stderr().contains("is damaged"));
