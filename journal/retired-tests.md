@@ -125,3 +125,6 @@ It read every change to an older test between 0.3.0 and `fd96487e`, and the port
 
 `commits_do_not_go_back_when_every_record_of_them_is_damaged` failed twice on a crowded machine: the run ended before it had a checkpoint past the lost commit, and so printed no `resumed`. That is now a known issue.
 The test waits for that line before it lets the run go at full speed, with the same assertions. This has not been checked independently.
+
+`a_disk_is_listed_without_a_pack_that_hangs` failed on a quiet machine. With a checkpoint every 20 ms, the other two hosts ended the run in 23 s, before the hung read's deadline of 25 s.
+Its last start now has the usual interval, with the same assertions. This has not been checked independently.

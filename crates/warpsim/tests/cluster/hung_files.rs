@@ -71,7 +71,7 @@ fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
 #[test]
 fn a_disk_is_listed_without_a_pack_that_hangs() {
     let mut site = recording_site(3);
-    site.checkpoint_every = "20ms";
+    let usual = std::mem::replace(&mut site.checkpoint_every, "20ms");
     site.start_all();
     site.wait_until("there are many", |site| (pieces_in(&site.disk(0)).len() >= 150).then_some(()));
     site.survive(3, |site| {
@@ -82,6 +82,8 @@ fn a_disk_is_listed_without_a_pack_that_hangs() {
     let pack = site.wait_until("it has a pack", |site| {
         pieces_in(&site.disk(1)).iter().map(|file| file.display().to_string()).find(is_pack)
     });
+    // Each checkpoint takes the run further, and it must outlast the read's deadline.
+    site.checkpoint_every = usual;
     site.survive(3, |site| {
         site.cut_power();
         hang(site, ALWAYS);
